@@ -10,6 +10,8 @@
 
 **Considered and dropped.** A trial handshake would need BoringSSL before the ledger has said where to unpack it. The JDK's TLS takes P-521, but the ledger's guard against resumed sessions is built for BoringSSL. Checking a change of `ca.pem` alone would keep a leaked authority in use.
 
+**What went wrong.** The first check of a pair signed no bytes. The JDK's Ed25519 never verifies that, so a reader with such a key was refused. cellar-1b showed it.
+
 **Cost.** One signature whenever credentials are loaded.
 
 **Test.** `RenewedCredentialsTest`, and `lab/finds/run cellar-1`.

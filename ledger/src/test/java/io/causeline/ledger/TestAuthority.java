@@ -32,10 +32,13 @@ public final class TestAuthority {
   }
 
   public Path issue(String role, int curveBits) throws Exception {
-    Path folder = Files.createDirectories(dir.resolve(role));
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(curveBits);
-    KeyPair own = generator.generateKeyPair();
+    return issue(role, generator.generateKeyPair());
+  }
+
+  public Path issue(String role, KeyPair own) throws Exception {
+    Path folder = Files.createDirectories(dir.resolve(role));
     write(folder.resolve(Credentials.AUTHORITY_FILE), certify(NAME, keys));
     write(folder.resolve(Credentials.CERTIFICATE_FILE), certify(new X500Name("OU=" + role), own));
     write(folder.resolve(Credentials.KEY_FILE), new JcaPKCS8Generator(own.getPrivate(), null));

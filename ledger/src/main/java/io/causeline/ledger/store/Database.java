@@ -77,6 +77,7 @@ public final class Database implements AutoCloseable {
   private final WriteChain chain;
 
   public Database(Path dir, boolean create) throws RocksDBException {
+    WriteChain.dropLogsBeyondHole(dir);
     options =
         new Options()
             .setCreateIfMissing(create)
@@ -102,8 +103,8 @@ public final class Database implements AutoCloseable {
       throw e;
     }
     try {
-      chain = read(WriteChain::new);
-    } catch (Failure damaged) {
+      chain = new WriteChain(db);
+    } catch (RocksDBException damaged) {
       close();
       throw damaged;
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,14 @@ class RenewedCredentialsTest {
         key, "Bag Attributes\n    localKeyID: 5A\n" + Files.readString(key) + certificate);
 
     assertThat(Credentials.load(own).chain()).containsExactly(first);
+  }
+
+  @Test
+  void aReaderMayHaveAKindOfKeyThatNoMonitorCan() throws Exception {
+    Path reader =
+        authority.issue("reader", KeyPairGenerator.getInstance("Ed25519").generateKeyPair());
+
+    assertThat(Credentials.load(reader).access()).isEqualTo(Credentials.Access.READER);
   }
 
   private void put(Path from, String... files) throws IOException {

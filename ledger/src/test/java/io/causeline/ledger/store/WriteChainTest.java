@@ -2,7 +2,6 @@ package io.causeline.ledger.store;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +24,7 @@ class WriteChainTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
-  void aBackupThatIsUnpackedOverNewerFilesIsDamaged(int writesBeforeBackup) throws Exception {
+  void aBackupThatIsUnpackedOverNewerFilesOpensAsItWas(int writesBeforeBackup) throws Exception {
     run("early", writesBeforeBackup);
     copy(live, backup);
     run("middle", 3);
@@ -34,8 +33,9 @@ class WriteChainTest {
     copy(backup, live);
 
     try (Database mixed = new Database(live, false)) {
-      assertThat(mixed.<Boolean>read(it -> it.has("late0") && !it.has("middle0"))).isTrue();
-      assertThatThrownBy(mixed::verify).hasMessageContaining("unpacked over");
+      mixed.verify();
+      assertThat(mixed.<Boolean>read(it -> it.has("early0"))).isEqualTo(writesBeforeBackup > 0);
+      assertThat(mixed.<Boolean>read(it -> it.has("late0"))).isFalse();
     }
   }
 

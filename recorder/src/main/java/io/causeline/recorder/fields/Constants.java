@@ -37,11 +37,10 @@ final class Constants {
       return new OfObject(type);
     } else if (isEnumCase(type)) {
       Class<?> companion = PathParts.companion(type.getSuperclass());
-      boolean isStatic =
-          companion != null
-              && casesIn(companion, type)
-                  .anyMatch(field -> Modifier.isStatic(field.getModifiers()));
-      return isStatic ? new OfEnumCase(companion) : compilersName(type);
+      return companion != null
+              && casesIn(companion, type).anyMatch(field -> Modifier.isStatic(field.getModifiers()))
+          ? new OfEnumCase(companion)
+          : compilersName(type);
     }
     Class<?> enumerated = Supertypes.named(type, ENUMERATED);
     return enumerated == null ? PathPart.ABSENT : new OfEnumeration(enumerated);

@@ -165,8 +165,10 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
       var trial =
           Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
       trial.initSign(key);
+      trial.update(certified.getEncoded());
       byte[] signature = trial.sign();
       trial.initVerify(certified);
+      trial.update(certified.getEncoded());
       fits = trial.verify(signature);
     }
     if (!fits) {
