@@ -81,7 +81,8 @@ public record View(
     if (until == null) {
       return storage.outages();
     }
-    var afterRecovery = new Outage(lineage().lostThrough() - Outage.MARGIN_MICROS, until);
+    var afterRecovery =
+        new Outage(lineage().lostThrough() - Outage.SALVAGED_MICROS - Outage.MARGIN_MICROS, until);
     return Stream.concat(Stream.of(afterRecovery), storage.outages().stream()).toList();
   }
 

@@ -43,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Joins a monitor's stages, and routes the messages of other monitors to them. */
 public final class Stages {
@@ -348,16 +349,20 @@ public final class Stages {
     config.lostThrough = around.ledger().view().lineage().lostThrough();
     config.checkedThrough = () -> around.ledger().view().promisedThrough();
     config.logKeeps = slice -> !store.hasExpired(slice);
-    config.allLogsReach =
-        slice ->
-            store.firstSlice() <= slice
-                && around.peers().live().stream().allMatch(it -> it.latest().logBegins() <= slice);
+    config.allLogsReach = slice -> logBeginnings().allMatch(first -> first <= slice);
+    config.firstLogged = () -> logBeginnings().min().orElseThrow();
     config.heardThrough =
         node -> {
           BatchHeader newest = store.index().newest(node);
           return newest == null ? 0 : newest.watermark();
         };
     return new KeyOwner(config, post, recentStates);
+  }
+
+  private LongStream logBeginnings() {
+    return LongStream.concat(
+        LongStream.of(store.firstSlice()),
+        around.peers().live().stream().mapToLong(peer -> peer.latest().logBegins()));
   }
 
   private long keepStore() {

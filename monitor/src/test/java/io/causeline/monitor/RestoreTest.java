@@ -101,6 +101,37 @@ class RestoreTest extends WithMonitors {
   }
 
   @Test
+  void whatANodeOfTheBackupHasSpooledIsChecked() throws IOException {
+    ApiClient client = start(1);
+    client.applyRules("test.rules", RULES.replace("1h", "1s"));
+    try (Sender sender = Sender.start()) {
+      Recorder recorder = open(sender, "app");
+      recorder.watchesPeers();
+      // By then a batch has listed its peers.
+      Instant aWindowLater = Instant.now().plusSeconds(7);
+      awaitReportOf(recorder, client);
+      eventually().until(() -> Instant.now().isAfter(aWindowLater));
+      monitors.get(0).close();
+      copy(ledgerOf(0), folder.resolve("backup"));
+      Files.move(config(0).dir(), folder.resolve("lost"));
+      long beforeTheLoss = lastId.get();
+      runTwoFlows(recorder);
+
+      copy(folder.resolve("backup"), ledgerOf(0));
+      monitors.set(0, Monitor.start(config(0)));
+      eventually().until(() -> !client.recoverWithout(List.of()).isEmpty());
+
+      eventually().until(() -> reportedIds(client).anyMatch(id -> id > beforeTheLoss));
+      awaitReportOf(recorder, client);
+      assertThat(reportedIds(client)).contains(beforeTheLoss + 1).allMatch(id -> id % 2 == 1);
+      assertThat(client.gaps())
+          .filteredOn(gap -> gap.reason().contains("recovered"))
+          .isNotEmpty()
+          .allMatch(gap -> gap.checkedLate().isEmpty());
+    }
+  }
+
+  @Test
   void anAgentDropsItsPlanIfEveryDiskWasSetBackTogether() throws IOException {
     ApiClient client = start(1);
     client.applyRules("test.rules", RULES.replace("1h", "1s"));

@@ -8,6 +8,9 @@ public record Outage(long from, long to) {
   /** As much as a node's clock may be off. */
   public static final long MARGIN_MICROS = 500_000;
 
+  /** So much of the time before a recovery is checked, as far as the agents still hold it. */
+  public static final long SALVAGED_MICROS = 600_000_000;
+
   /** An idle ledger is written to more often than this, and no monitor restarts as quickly. */
   public static final long STANDSTILL_MICROS = 1_500_000;
 

@@ -77,6 +77,9 @@ public final class EngineConfig {
   /** Whether every monitor's log reaches back to it. A new disk's does not. */
   public LongPredicate allLogsReach = slice -> false;
 
+  /** The earliest slice in any monitor's log. */
+  public LongSupplier firstLogged = () -> Long.MAX_VALUE;
+
   /** By node, about how far its records in the log reach. */
   public IntToLongFunction heardThrough = node -> Long.MAX_VALUE;
 

@@ -77,6 +77,10 @@ public final class Counts {
     since = time;
   }
 
+  public long begunAfter() {
+    return since;
+  }
+
   /** Says that the matches which were open at that time will not be made again by a replay. */
   public void loseEarlierMatches() {
     lostMatches = true;

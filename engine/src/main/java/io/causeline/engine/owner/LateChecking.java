@@ -10,6 +10,7 @@ import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Chunks;
 import io.causeline.report.NodeState;
+import io.causeline.report.Outage;
 import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -134,6 +135,35 @@ final class LateChecking {
       partition.parked = parked.successor(keptFrom);
     }
     addReserves(partition, outline.retentionMicros());
+    // The log must not drop the first slices before it has heard that they are needed.
+    goBackBeforeRecovery(partition, keptFrom + Timing.PROMISE);
+  }
+
+  /** After a restore, each node of the backup hands in its spool, and then ends. */
+  private void goBackBeforeRecovery(Partition partition, long notBefore) {
+    long recovery = config.lostThrough;
+    if (recovery == 0 || recovery < notBefore) {
+      return;
+    }
+    long earliest = Math.max(notBefore, recovery - Outage.SALVAGED_MICROS);
+    long from = Math.max(config.firstLogged.getAsLong(), Slices.of(earliest));
+    List<Integer> ended =
+        roster.all().stream()
+            .filter(node -> node.joinedAt() < recovery && node.since() > earliest)
+            .map(NodeState::id)
+            .filter(node -> roster.endedAt(node) != Long.MAX_VALUE)
+            .toList();
+    if (from >= Slices.of(recovery) || ended.size() <= partition.nodesSalvaged) {
+      return;
+    }
+    partition.nodesSalvaged = ended.size();
+    Copy early = passes.copyBeforeRecovery(partition, from);
+    if (early != null) {
+      stop(partition);
+      early.nodes.addAll(ended);
+      early.lastLackAt = partition.pass.moment.frontier();
+      partition.copy = early.absorb(partition.copy);
+    }
   }
 
   /** The log keeps what a copy needs beyond its age, as far as it has room. */

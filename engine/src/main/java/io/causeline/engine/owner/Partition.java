@@ -45,6 +45,9 @@ final class Partition {
   /** An older copy, which only waits for nodes that have long been silent. */
   @Nullable Copy parked;
 
+  /** How many nodes had handed in their spools when it last went back to before a recovery. */
+  int nodesSalvaged;
+
   /** The roster against which the copies' awaited nodes were last held. */
   List<NodeState> rosterFollowed = List.of();
 

@@ -54,12 +54,36 @@ final class Passes {
             Slices.firstMicro(slice) - 1);
     pass.scope.output.counts.beginAfter(checkedThrough);
     if (!seesAll || config.lostThrough != 0) {
-      pass.scope.output.counts.loseEarlierMatches();
-      pass.forget(
-          0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
-      pass.restorePosition(true);
+      lackAllBefore(slice, pass);
     }
     return pass;
+  }
+
+  /**
+   * A copy with no state, at a slice before the recovery. Its pass calls no gap of the lost time
+   * checked, since no roster has all the nodes that ran then.
+   */
+  @Nullable Copy copyBeforeRecovery(Partition partition, long slice) {
+    Pass pass =
+        make(
+            chunks,
+            partition.number,
+            new ShownSuspects(),
+            new Coverage(),
+            slice,
+            Slices.firstMicro(slice) - 1);
+    pass.scope.output.counts.beginAfter(partition.pass.scope.output.counts.begunAfter());
+    pass.scope.output.left.beginAfter(config.lostThrough);
+    lackAllBefore(slice, pass);
+    Copy copy = copyOf(pass);
+    close(pass);
+    return copy;
+  }
+
+  private static void lackAllBefore(long slice, Pass pass) {
+    pass.scope.output.counts.loseEarlierMatches();
+    pass.forget(0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
+    pass.restorePosition(true);
   }
 
   /** Throws {@link WireException} if the checkpoints cannot be read. */

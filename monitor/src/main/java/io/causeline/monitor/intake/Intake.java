@@ -97,6 +97,12 @@ public final class Intake implements FetchServer.Spools {
     /** Null unless the caller brings what a node has left that was declared gone. */
     @Nullable Afterlife afterlife;
 
+    /** Null unless its node began before a restore. */
+    @Nullable Salvage salvage;
+
+    /** The id of the history in which its node began. */
+    long lineage;
+
     boolean off;
     AgentMessage.@Nullable Goodbye goodbye;
     boolean ending;
@@ -249,6 +255,10 @@ public final class Intake implements FetchServer.Spools {
       NodeState state = view.node(session.node);
       if (session.goodbye == null && state != null && state.status() == Status.GONE) {
         refuse(session.link, Reason.UNKNOWN_NODE, "this node was declared gone");
+      } else if (session.salvage != null
+          && session.salvage.isOver()
+          && !relay.hasUnconfirmed(session.node, Long.MAX_VALUE)) {
+        disown(session);
       }
     }
   }
@@ -307,6 +317,7 @@ public final class Intake implements FetchServer.Spools {
       return;
     }
     Session session = new Session(link, hello.name());
+    session.lineage = around.peers().lineage();
     sessions.put(link, session);
     Ledger ledger = around.ledger();
     if (hello.node() == 0) {
@@ -334,6 +345,17 @@ public final class Intake implements FetchServer.Spools {
     return id == null || id != hello.node() || !isOfThisHistory(hello, view) ? null : view.node(id);
   }
 
+  /** Whether a restore has kept both its node and the rules that it has recorded under. */
+  private static boolean isOfTheBackup(AgentMessage.Hello hello, View view) {
+    NodeState node = view.node(hello.node());
+    return node != null
+        && Objects.equals(view.nodeByRun().get(run(hello)), node.id())
+        && node.joinedAt() < view.lineage().lostThrough()
+        && stored(hello.planVersion(), view)
+            .filter(rules -> rules.appliedAt() != 0 && rules.appliedAt() == hello.planAppliedAt())
+            .isPresent();
+  }
+
   private void resume(Session session, AgentMessage.Hello hello) {
     View view = around.ledger().view();
     NodeState node = nodeOf(hello, view);
@@ -342,6 +364,12 @@ public final class Intake implements FetchServer.Spools {
       sendWelcome(session, node, hello.oldestBatch(), view);
     } else if (node != null) {
       welcome(session, hello, node);
+    } else if (isOfTheBackup(hello, view)) {
+      session.salvage =
+          new Salvage(
+              view.lineage().lostThrough(), view.roster(), marks.of(hello.node()).watermark() > 0);
+      session.lineage = hello.cluster();
+      welcome(session, hello, Objects.requireNonNull(view.node(hello.node())));
     } else if (RolledBackRuns.mayBeOne(hello, run(hello), view)) {
       long since = RolledBackRuns.unheardSince(view);
       whenStored(
@@ -489,7 +517,7 @@ public final class Intake implements FetchServer.Spools {
   private void sendWelcome(Session session, NodeState node, long nextBatch, View view) {
     session.link.send(
         new AgentMessage.Welcome(
-            around.peers().lineage(),
+            session.lineage,
             node.id(),
             node.joinedAt(),
             view.lineage().lostThrough(),
@@ -523,7 +551,8 @@ public final class Intake implements FetchServer.Spools {
 
   private void take(Session session, byte[] batch) {
     BatchHeader header = vetted(session.link, session.node, batch);
-    if (header == null) {
+    if (header == null
+        || (session.salvage != null && !salvages(session, session.salvage, header, batch))) {
       return;
     }
     for (Notice notice : header.notices()) {
@@ -546,6 +575,16 @@ public final class Intake implements FetchServer.Spools {
       session.paused = true;
       session.link.setPaused(true);
     }
+  }
+
+  /** A quiet node's spool can reach back for hours. Only a welcome can make its agent skip that. */
+  private boolean salvages(Session session, Salvage salvage, BatchHeader header, byte[] batch) {
+    long skipped = salvage.batchesToSkip(header);
+    if (skipped > 0) {
+      marks.merge(new NodeMarks.Mark(session.node, header.number() + skipped, 0, false, 0));
+      refuse(session.link, Reason.UNAVAILABLE, "the oldest of its spool is not needed");
+    }
+    return skipped == 0 && salvage.takes(header, batch);
   }
 
   /** No batch is confirmed before the ledger has this, since its slice may never be read. */

@@ -61,6 +61,31 @@ class PieceStoreTest {
     assertThat(IntStream.range(0, 100).filter(at -> read(reopened, at) == null)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(bytes = {0, 0x11})
+  void aDamagedPageGivesNoWrongBatchAndCostsOnlyItsSegment(byte filling) throws IOException {
+    PieceStore running = fill(open(new DiskSegments(folder), SMALL), 60, 0);
+    Path file = folder.resolve("2.batches");
+    byte[] sound = Files.readAllBytes(file);
+    int page = 8;
+    for (int at = 0; at + page <= sound.length; at += page) {
+      byte[] damaged = sound.clone();
+      Arrays.fill(damaged, at, at + page, filling);
+      Files.write(file, damaged);
+      PieceStore restarted = open(new DiskSegments(folder), SMALL);
+      while (restarted.isLoading(0)) {
+        restarted.upkeep(CLUSTER, NOW, 0, NOW);
+      }
+
+      for (PieceStore store : List.of(running, restarted)) {
+        int[] kept = IntStream.range(0, 60).filter(it -> read(store, it) != null).toArray();
+        assertThat(kept).as("byte %d", at).hasSizeBetween(45, 59);
+        assertThat(IntStream.of(kept))
+            .allMatch(it -> Arrays.equals(read(store, it), batches.get(it)));
+      }
+    }
+  }
+
   @Test
   void aSegmentThatAnEarlierReleaseBeganIsKept() throws IOException {
     fill(open(new DiskSegments(folder), SMALL), 10, 0);

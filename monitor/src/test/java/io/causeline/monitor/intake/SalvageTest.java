@@ -1,0 +1,79 @@
+package io.causeline.monitor.intake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.NodeState;
+import io.causeline.report.Outage;
+import io.causeline.wire.Actor;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.NodeRanges;
+import io.causeline.wire.Notice;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SalvageTest {
+  private static final long RECOVERY = 10 * Outage.SALVAGED_MICROS;
+
+  private final BatchWriter writer = new BatchWriter(1);
+  private Salvage salvage =
+      new Salvage(RECOVERY, List.of(joined(1, 0), joined(2, 0), joined(3, RECOVERY + 1)), true);
+
+  @Test
+  void itEndsAtAMessageFromANodeWhoseIdIsGivenOutAgain() {
+    receiveFrom(2, 10);
+    assertThat(takesUpTo(19)).isTrue();
+    receiveFrom(3, 20);
+    assertThat(takesUpTo(29)).isFalse();
+    assertThat(takesUpTo(39)).isFalse();
+  }
+
+  @Test
+  void itEndsAtANoticeOfSuchANode() {
+    writer.notice(new Notice.Gone(3, 10));
+    assertThat(takesUpTo(19)).isFalse();
+  }
+
+  @Test
+  void itBeginsOnlyOnceItKnowsThatNoSuchNodeIsAPeer() {
+    salvage = new Salvage(RECOVERY, List.of(joined(1, 0)), false);
+    assertThat(takesUpTo(9)).isFalse();
+    writer.notice(new Notice.Ties(NodeRanges.NONE, NodeRanges.NONE, NodeRanges.NONE, false));
+    assertThat(takesUpTo(19)).isTrue();
+  }
+
+  @Test
+  void itEndsAtTheRecovery() {
+    assertThat(takesUpTo(RECOVERY - 1)).isTrue();
+    assertThat(takesUpTo(RECOVERY)).isFalse();
+  }
+
+  @Test
+  void mostOfWhatIsTooOldIsSkippedAndNothingElse() {
+    long tooOld = Slices.of(RECOVERY - Outage.SALVAGED_MICROS);
+    assertThat(skippedFrom(9)).isBetween(tooOld / 2, tooOld);
+    assertThat(skippedFrom(RECOVERY - Outage.SALVAGED_MICROS)).isZero();
+  }
+
+  private long skippedFrom(long watermark) {
+    return salvage.batchesToSkip(BatchHeader.read(writer.finish(watermark, 0, 1, false)));
+  }
+
+  private void receiveFrom(int node, long clock) {
+    writer.begin(RecordKind.STEP, clock, new Actor(), Role.THREAD, "main", 1, false, Stamp.NONE);
+    writer.cause(Stamp.record(node, 5), 0).message(null);
+  }
+
+  private boolean takesUpTo(long watermark) {
+    byte[] batch = writer.finish(watermark, 0, 1, false);
+    return salvage.takes(BatchHeader.read(batch), batch);
+  }
+
+  private static NodeState joined(int id, long at) {
+    return new NodeState(id, "app", at, NodeState.Status.LIVE, at);
+  }
+}
