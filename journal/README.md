@@ -429,6 +429,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A member that exited just after it registered left an open gap about a monitored peer (admitted-27)](bugs/gaps/admitted-27-peer-heard-before-registering.md)
 - [A JVM that never reached the monitors left no gap](bugs/gaps/admitted-32-run-that-never-joined.md)
 - [A story has no loss for time in which a JVM ran unheard (api-6)](bugs/gaps/api-6-story-hides-unheard-time.md)
+- [A wrongly ended member gets a new gap every 2 s (census-5)](bugs/gaps/census-5-ended-member-floods-gaps.md)
 - [After a takeover, triggers beside a lost node were called checked (chaos-1)](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md)
 - [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
 - [chaos-5: late checking wiped the counts of clauses that had ended](bugs/gaps/chaos-5-late-check-drops-counts.md)
@@ -488,6 +489,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Gate
 
 - [admitted-20: `gate` passed a `never` rule whose class had been renamed](bugs/gate/admitted-20-renamed-class.md)
+- [`gate` misjudges which JVMs have the agent (census-1, census-1b)](bugs/gate/census-1-gate-reads-the-wrong-options.md)
 - [clients-1: `gate` passed a run that broke a rule](bugs/gate/clients-1-gate-passes-a-violation.md)
 - [connectors-14: `gate` could not start if `JAVA_TOOL_OPTIONS` chose a collector](bugs/gate/connectors-14-inherited-jvm-options.md)
 - [connectors-17: a strict gate passed a misspelt declaration](bugs/gate/connectors-17-misspelt-declaration.md)
@@ -682,6 +684,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A renewal that cannot work stops the cluster at its next election (cellar-1)](bugs/security/cellar-1-renewal-that-cannot-work.md)
 - [A renewal that is unreadable at first is never read again (cellar-2)](bugs/security/cellar-2-renewal-read-once.md)
 - [A key with text before it is refused (cellar-4)](bugs/security/cellar-4-key-with-a-preamble.md)
+- [A refused renewal keeps a removed authority trusted (census-2)](bugs/security/census-2-refused-renewal-keeps-an-authority.md)
+- [Good keys of administrators and agents are refused (census-3, census-3b)](bugs/security/census-3-good-key-is-refused.md)
 - [kept-8: open connections outlived their authority](bugs/security/kept-8-open-connections.md)
 - [The witness kept the credentials of its start (libs-7)](bugs/security/libs-7-witness-old-credentials.md)
 - [The witness was an admin (noted-42)](bugs/security/noted-42-witness-was-an-admin.md)
@@ -759,6 +763,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Upgrades
 
 - [An upgrade never ends on disks that the archives have filled (cellar-6)](bugs/upgrades/cellar-6-archive-blocks-an-upgrade.md)
+- [An upgrade forgets a peer with no agent (census-4)](bugs/upgrades/census-4-upgrade-forgets-a-peer.md)
 - [A mute on reports of 0.6.0 outlasts a change of the rule's trigger (chore-4)](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md)
 - [A mute on reports of 0.6.0 is accepted and mutes nothing (hush-1)](bugs/upgrades/hush-1-new-mute-mutes-nothing.md)
 - [`rules apply` hands a mute of 0.6.0 to a newer clause (hush-3)](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md)
@@ -906,6 +911,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `cellar-4` | [cellar-4-key-with-a-preamble](bugs/security/cellar-4-key-with-a-preamble.md) |
 | `cellar-5` | [cellar-5-backup-unpacked-over-a-ledger](bugs/recovery/cellar-5-backup-unpacked-over-a-ledger.md) |
 | `cellar-6` | [cellar-6-archive-blocks-an-upgrade](bugs/upgrades/cellar-6-archive-blocks-an-upgrade.md) |
+| `census-1` | [census-1-gate-reads-the-wrong-options](bugs/gate/census-1-gate-reads-the-wrong-options.md) |
+| `census-2` | [census-2-refused-renewal-keeps-an-authority](bugs/security/census-2-refused-renewal-keeps-an-authority.md) |
+| `census-3` | [census-3-good-key-is-refused](bugs/security/census-3-good-key-is-refused.md) |
+| `census-4` | [census-4-upgrade-forgets-a-peer](bugs/upgrades/census-4-upgrade-forgets-a-peer.md) |
+| `census-5` | [census-5-ended-member-floods-gaps](bugs/gaps/census-5-ended-member-floods-gaps.md) |
 | `chaos-1` | [chaos-1-takeover-calls-a-loss-checked](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md) |
 | `chaos-2` | [chaos-2-hole-between-two-nodes](bugs/agent/chaos-2-hole-between-two-nodes.md) |
 | `chaos-3` | [chaos-3-spools-not-asked](bugs/recovery/chaos-3-spools-not-asked.md) |
