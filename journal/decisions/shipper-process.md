@@ -77,7 +77,7 @@ The raised score [was later removed](containers-and-old-jdks.md): it harmed the 
 ## What could not be kept
 
 The old ring published an abandoned slot after a `StackOverflowError` with plain array stores. Shared memory needs a call. The handler
-uses the two calls that the claim has just made from deeper in the stack. If that ever failed, the watermark would stop and the monitors would flag it.
+uses the two calls that the claim has just made from deeper in the stack. That [was not enough](../bugs/agent/noted-47-stack-overflow-stops-the-ring.md).
 
 Unlinking the file at once would leave nothing to clean up, but a restarted process could then open it only through `/proc`. Instead the
 application locks it, and each new process removes its user's files that nobody has locked.

@@ -7,7 +7,7 @@ import sys
 sys.dont_write_bytecode = True
 from machines import Machines
 
-member = Machines.member
+member, receives = Machines.member, Machines.receives
 
 
 def member_with_a_fast_clock(run, name, clocks):
@@ -16,4 +16,5 @@ def member_with_a_fast_clock(run, name, clocks):
 
 
 Machines.member = member_with_a_fast_clock
+Machines.receives = lambda run: [got._replace(at=got.at - 30) for got in receives(run)]
 importlib.import_module("skew-6-both-clocks")

@@ -298,7 +298,11 @@ public abstract class ShortStep {
       clock = in.clock().notBefore(clock);
       ring.publish(position, Stamp.tick(clock, causeIndex), header);
     } catch (StackOverflowError e) {
-      ring.abandon(position, packed);
+      synchronized (ring.unfilled) {
+        ring.unfilled.positions[ring.unfilled.count] = position;
+        ring.unfilled.words[ring.unfilled.count++] = packed.at;
+      }
+      ring.abandonUnfilled();
       throw e;
     }
     if (packed.defines) {

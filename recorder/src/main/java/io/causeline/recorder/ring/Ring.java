@@ -67,6 +67,8 @@ public final class Ring {
   private static final int CURSOR_BITS = 24;
   private static final int CURSOR_MASK = (1 << CURSOR_BITS) - 1;
 
+  public final UnfilledSlots unfilled = new UnfilledSlots();
+
   private final Memory memory;
   private final long address;
   private final int capacity;
@@ -172,7 +174,11 @@ public final class Ring {
       long tick = Stamp.tick(activity.clock, causeIndex);
       publish(position, tick, header | (activity.onStrand ? ON_STRAND : 0));
     } catch (StackOverflowError e) {
-      abandon(position, payload);
+      synchronized (unfilled) {
+        unfilled.positions[unfilled.count] = position;
+        unfilled.words[unfilled.count++] = payload.at;
+      }
+      abandonUnfilled();
       throw e;
     }
     if (payload.defines && reading != null) {
@@ -220,16 +226,17 @@ public final class Ring {
     Direct.setRelease(memory, address, at + HEADER, header);
   }
 
-  /**
-   * Publishes a slot that its thread has no stack left to fill, which would stop the ring for good.
-   * The claim has just made these same two calls from deeper in the stack, so there is room.
-   */
-  @ForceInline
-  public void abandon(long position, Payload payload) {
-    int at = slotAt(count(position), capacity) + HEADER;
-    long header = lapOf(count(position), capacity) | (long) overflowOf(payload) << OVERFLOW_SHIFT;
-    long old = Direct.getVolatile(memory, address, at);
-    Direct.compareAndSet(memory, address, at, old, header | ABANDONED);
+  /** If the stack does not suffice even for this, the next claim of any thread does it. */
+  @DontInline
+  public void abandonUnfilled() {
+    synchronized (unfilled) {
+      for (; unfilled.count > 0; unfilled.count--) {
+        long slot = count(unfilled.positions[unfilled.count - 1]);
+        long overflow = Math.max(0, unfilled.words[unfilled.count - 1] - INLINE_WORDS);
+        long header = lapOf(slot, capacity) | overflow << OVERFLOW_SHIFT | ABANDONED;
+        Direct.setRelease(memory, address, slotAt(slot, capacity) + HEADER, header);
+      }
+    }
   }
 
   public long seqOf(long position) {
@@ -273,6 +280,9 @@ public final class Ring {
   /** Returns the position of a slot for this record, or {@link #FULL}. */
   @DontInline
   public long claim(Payload payload, @Nullable Reading reading) {
+    if (unfilled.count > 0) {
+      abandonUnfilled();
+    }
     return claim(overflowOf(payload), reading == null || reading.watched() ? 4 : 3);
   }
 

@@ -85,6 +85,40 @@ class RingTest {
     assertThat(transcript.notices()).hasOnlyElementsOfType(Notice.Loss.class).hasSize(1);
   }
 
+  /** Compiled code needs far less stack than the handler, which has never run. */
+  @Test
+  void norDoesOneThatRecordsAtEveryDepthOfItsStack() {
+    MemoryNode node = new MemoryNode(1, PLAN, 1 << 12, System::nanoTime, transcript::add);
+    var context = new Context();
+    var actor = new ActorState("Dock", "deep", null, () -> "");
+    Runnable step = () -> node.recorder().step(context, actor, "plain", 0, 0);
+    for (int round = 0; round < 100; round++) {
+      IntStream.range(0, 1_000).forEach(unused -> step.run());
+      runAtTheStacksEnd(step);
+      step(node, "after " + round);
+      node.flush();
+
+      assertThat(transcript.entries())
+          .last()
+          .extracting(Entry::actorId)
+          .isEqualTo("after " + round);
+    }
+  }
+
+  /** Gives the number of frames below it. */
+  private static int runAtTheStacksEnd(Runnable action) {
+    int below = 0;
+    try {
+      below = runAtTheStacksEnd(action) + 1;
+      if (below < 300) {
+        action.run();
+      }
+    } catch (StackOverflowError expected) {
+      // The caller has a little more room.
+    }
+    return below;
+  }
+
   @Test
   void manyThreadsOnASmallRingLoseNothingSilently() {
     MemoryNode node = new MemoryNode(1, PLAN, 256, System::nanoTime, transcript::add);
