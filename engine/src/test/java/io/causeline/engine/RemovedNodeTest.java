@@ -196,6 +196,30 @@ class RemovedNodeTest {
     assertReported(scene);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsReturnWithALossUndoesNoVerdict(boolean clockWasFrozen) throws RuleException {
+    Scene scene = cluster("must not be preceded by any sends Ack(shipment: s) within 1s");
+    scene.pass(ofSeconds(6));
+    scene.west.paused = true;
+    scene.west.fallsSilent();
+    remove(scene);
+    Instant at = release(scene);
+    assertThat(scene.counts("r").held()).isOne();
+
+    if (clockWasFrozen) {
+      scene.west.statesClockError(ofSeconds(30));
+    } else {
+      scene.west.declaresLoss("a hook failed");
+    }
+    scene.west.paused = false;
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(20));
+
+    assertThat(scene.counts("r").held()).isOne();
+    assertThat(scene.isUnderGap("r", 1, at)).isFalse();
+  }
+
   private static Scene cluster(String clause) throws RuleException {
     return cluster("", clause);
   }

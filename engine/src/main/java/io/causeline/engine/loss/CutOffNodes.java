@@ -17,7 +17,7 @@ import java.util.List;
  * heard node of its group has since said that it is associated with no silent one.
  *
  * <p>Other silent nodes need not say so. An order that passes through one is in doubt by that one's
- * own loss.
+ * own loss. A node whose batch has come, with all its records lost, is still silent.
  */
 final class CutOffNodes {
   static final long NEVER = Long.MAX_VALUE;
@@ -135,7 +135,7 @@ final class CutOffNodes {
       int node = announcement.node();
       if (announcement.kind() == Announcement.Kind.MISSING_PIECES && isLive.test(node)) {
         words.put(node, IN_TOUCH);
-      } else if (announcement.kind() == Announcement.Kind.MISSING_PIECES) {
+      } else if (announcement.kind() == Announcement.Kind.MISSING_PIECES || announcement.kind() == Announcement.Kind.ABSENT) {
         silent.add(node);
         words.remove(node);
         absences.computeIfAbsent(node, unused -> new Absence(start, announcement.from()));

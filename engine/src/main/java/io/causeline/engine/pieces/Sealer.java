@@ -73,6 +73,9 @@ public final class Sealer {
         } else if (span != null) {
           lastSlice = Math.min(lastSlice, span.header().lastSliceCovered());
           latestEarlier = Math.max(latestEarlier, latestOfNode(span.header()));
+          if (hasLostAllOf(slice, span.header())) {
+            foretold.add(absence(span.header(), slice));
+          }
         } else if (!hasEnded(node) || node.since() + 1 >= Slices.firstMicro(slice)) {
           missing.add(node);
           // A pass that skipped the node's last piece must hear how far its records reach.
@@ -102,6 +105,12 @@ public final class Sealer {
               Announcement.Kind.MISSING_PIECES, node.id(), from, to, LossCause.DID_NOT_ARRIVE));
     }
     IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Announcement::node));
+    for (Piece piece : pieces) {
+      BatchHeader header = piece.header();
+      if (isMisdated(header) && header.opensSlice() && header.lastSliceCovered() >= slice) {
+        foretold.add(absence(header, slice));
+      }
+    }
     foretold.addAll(lossesIn(slice, lastSlice, later));
     return new Sealed(
         extent(slice, lastSlice, lacking, latestEarlier, pieces),
@@ -110,6 +119,32 @@ public final class Sealer {
         foretold,
         changes,
         endedUnheard);
+  }
+
+  /**
+   * Every deadline, hand-off and bound of a search goes by the clock, so its records are no use.
+   */
+  public static boolean isMisdated(BatchHeader header) {
+    return header.clockErrorMicros() > Timing.CLOCK_ERROR_MAX;
+  }
+
+  /** For the piece of an earlier slice that spans this one, as after a pause of its agent. */
+  private static boolean hasLostAllOf(long slice, BatchHeader span) {
+    long start = Slices.firstMicro(slice);
+    for (Notice notice : span.notices()) {
+      if (notice instanceof Notice.Loss loss
+          && loss.scope() == Notice.Scope.ALL
+          && Math.max(span.latest(), loss.from()) < start
+          && loss.to() >= span.watermark()) {
+        return !span.last();
+      }
+    }
+    return isMisdated(span) && !span.last();
+  }
+
+  private static Announcement absence(BatchHeader header, long slice) {
+    long from = Math.max(Slices.firstMicro(slice), header.latestEarlier());
+    return Announcement.of(Announcement.Kind.ABSENT, header.node(), from, from);
   }
 
   /** A monitor may have restarted while it waited here, and no checkpoint has that word. */

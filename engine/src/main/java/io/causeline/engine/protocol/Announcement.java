@@ -110,7 +110,9 @@ public record Announcement(
     /** The node has exited, and has recorded as many stops of entities as starts. */
     ENTITIES_STOPPED,
     /** So many records may be events of the subject's slot, and the slice had no room for them. */
-    NO_ROOM
+    NO_ROOM,
+    /** The node's batch has come, but all its records of this time are lost. */
+    ABSENT
   }
 
   /** One that tells of no missing or lost records. */

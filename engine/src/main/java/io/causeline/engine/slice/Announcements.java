@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
@@ -56,7 +57,7 @@ final class Announcements {
   /** A slice's holes are added before its headers. */
   void add(Announcement announcement) {
     single.add(announcement);
-    if (announcement.kind() == Announcement.Kind.MISSING_PIECES) {
+    if (announcement.kind() == Announcement.Kind.MISSING_PIECES || announcement.kind() == Announcement.Kind.ABSENT) {
       ties.missing.add(announcement.node());
     }
   }
@@ -99,7 +100,7 @@ final class Announcements {
     int node = header.node();
     long end = Math.max(header.watermark(), header.latest());
     int error = header.clockErrorMicros();
-    if (Decoder.isMisdated(header)) {
+    if (Sealer.isMisdated(header)) {
       String reason = "its clock may be wrong by " + error / 1_000 + " ms";
       add(
           Announcement.of(

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
@@ -62,13 +63,6 @@ final class Decoder {
     this.types = types;
   }
 
-  /**
-   * Every deadline, hand-off and bound of a search goes by the clock, so its records are no use.
-   */
-  static boolean isMisdated(BatchHeader header) {
-    return header.clockErrorMicros() > Timing.CLOCK_ERROR_MAX;
-  }
-
   /** Returns what is wrong with the piece, if anything. Its records are then all missing. */
   @Nullable String decode(Records into, int piece, byte[] batch) {
     int start = into.table.starts[piece];
@@ -77,7 +71,7 @@ final class Decoder {
       BatchHeader header = reader.open(batch);
       if (header.records() != end - start) {
         throw new WireException("a stored batch has changed");
-      } else if (header.records() > 0 && isMisdated(header)) {
+      } else if (header.records() > 0 && Sealer.isMisdated(header)) {
         throw new WireException("its clock was wrong");
       }
       into.setValues(piece, reader.values());

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -142,7 +143,7 @@ final class Linker {
       records.hops.putMissing(table.starts[piece], table.starts[piece + 1]);
       lacking.add(header.node());
       // A misdated piece has the announcement of its header.
-      if (!Decoder.isMisdated(header)) {
+      if (!Sealer.isMisdated(header)) {
         long to = Math.max(header.since(), Math.max(header.watermark(), header.latest()));
         LossCause cause =
             LossCause.of(
