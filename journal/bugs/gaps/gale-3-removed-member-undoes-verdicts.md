@@ -7,4 +7,15 @@ Nothing changed if its clocks had run on, or if it was ended by `nodes gone`.
 
 **Cause.** `CutOffNodes` follows only nodes whose pieces are missing. The late pass has the returned batches, which count as a declared loss, so it no longer takes the member for cut off. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run gale-3` shows it.
+**Fix.** A slice that a misdated batch covers names that node as absent, since none of its records is read. An absent node is followed like a silent one, so its peers' words keep it cut off. That is a new announcement in protocol 9.
+
+**Cost.** While another node's clock is wrong, and for up to 5 s after, a removed member counts again, as it does after a lost batch.
+
+**Tests.** `RemovedNodeTest.itsReturnWithAWrongClockUndoesNoVerdict`, seen failing, and `lab/finds/run gale-3`.
+
+## A loss that the member declares (gale-3-declared, open)
+
+A member whose agent was paused can return with a loss of its own, such as a full buffer. That still puts those verdicts under a gap.
+
+**The attempt** called a node absent if the batch that spans a slice declares all that time lost. It failed: the loss is in the first batch after the pause, and the long batch is the twenty-first.
+That one shows only that something earlier reaches that far, which may be a record. A node with a later record must not count as cut off, since hand-offs take its entities to have ended there.

@@ -45,4 +45,5 @@ The first version made new workers only at the edit that freed numbers. Later ed
 A test whose clauses all had two slots passed even with no new workers at all. With four shapes in random order it found this.
 
 In `record-6c`, 100 edits took 42 checks to 442, and now to 66. `ManyEditsTest` fails without the new workers, and without the look at the rows.
-The other guards have no test, and the property test makes too few edits to reach any of this.
+The property test makes too few edits to reach any of this. So `noNewClauseGetsAnOldOnesStateBesideFaults` edits three rules 70 times, beside skips, restarts and late slices, and `record-6c-reuse` makes 40 edits on real processes.
+Four seeds of the first and one run of the second had no wrong verdict and no silent miss.

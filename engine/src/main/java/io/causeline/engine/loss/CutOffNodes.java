@@ -135,7 +135,8 @@ final class CutOffNodes {
       int node = announcement.node();
       if (announcement.kind() == Announcement.Kind.MISSING_PIECES && isLive.test(node)) {
         words.put(node, IN_TOUCH);
-      } else if (announcement.kind() == Announcement.Kind.MISSING_PIECES || announcement.kind() == Announcement.Kind.ABSENT) {
+      } else if (announcement.kind() == Announcement.Kind.MISSING_PIECES
+          || announcement.kind() == Announcement.Kind.ABSENT) {
         silent.add(node);
         words.remove(node);
         absences.computeIfAbsent(node, unused -> new Absence(start, announcement.from()));

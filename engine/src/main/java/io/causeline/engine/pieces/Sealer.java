@@ -73,7 +73,7 @@ public final class Sealer {
         } else if (span != null) {
           lastSlice = Math.min(lastSlice, span.header().lastSliceCovered());
           latestEarlier = Math.max(latestEarlier, latestOfNode(span.header()));
-          if (hasLostAllOf(slice, span.header())) {
+          if (isMisdated(span.header()) && !span.header().last()) {
             foretold.add(absence(span.header(), slice));
           }
         } else if (!hasEnded(node) || node.since() + 1 >= Slices.firstMicro(slice)) {
@@ -126,20 +126,6 @@ public final class Sealer {
    */
   public static boolean isMisdated(BatchHeader header) {
     return header.clockErrorMicros() > Timing.CLOCK_ERROR_MAX;
-  }
-
-  /** For the piece of an earlier slice that spans this one, as after a pause of its agent. */
-  private static boolean hasLostAllOf(long slice, BatchHeader span) {
-    long start = Slices.firstMicro(slice);
-    for (Notice notice : span.notices()) {
-      if (notice instanceof Notice.Loss loss
-          && loss.scope() == Notice.Scope.ALL
-          && Math.max(span.latest(), loss.from()) < start
-          && loss.to() >= span.watermark()) {
-        return !span.last();
-      }
-    }
-    return isMisdated(span) && !span.last();
   }
 
   private static Announcement absence(BatchHeader header, long slice) {

@@ -57,7 +57,8 @@ final class Announcements {
   /** A slice's holes are added before its headers. */
   void add(Announcement announcement) {
     single.add(announcement);
-    if (announcement.kind() == Announcement.Kind.MISSING_PIECES || announcement.kind() == Announcement.Kind.ABSENT) {
+    if (announcement.kind() == Announcement.Kind.MISSING_PIECES
+        || announcement.kind() == Announcement.Kind.ABSENT) {
       ties.missing.add(announcement.node());
     }
   }

@@ -1,7 +1,6 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.pieces.Sealer;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;

@@ -1,10 +1,10 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
