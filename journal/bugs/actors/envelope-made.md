@@ -7,7 +7,7 @@
 **Cause.** The agent guessed the content from the envelope's fields, and from whether it had seen that class unwrapped.
 
 **Fix.** It follows the extractor's bytecode for the very message, and runs none of it (`trace.sharding`). Type tests and fields are decided by the real objects, and any other branch is followed both ways.
-A call that cannot be followed may return anything, and then every rule on a send gets the gap. Both guesses are deleted.
+Only where a call cannot be followed do the two guesses still count. That rest is open, as envelope-opaque: see [idiom-2](idiom-2-ordinary-extractors.md).
 
 | Other option, not built | Why not |
 |---|---|
@@ -18,7 +18,7 @@ A call that cannot be followed may return anything, and then every rule on a sen
 **What failed.** The first walk took a Scala `object` for any subclass of its class, since nested ones are not final. `->` and `case Tick` then gave "anything". It now reads the constants of classes that are initialized.
 
 **Cost.** The region's thread reads a few class files once. An envelope costs a walk each time that it is buffered; a class that stays whole costs one in all. It was not timed.
-An extractor that decodes its message by a function value gives gaps at each shard's start. The agent's jar gains `asm-analysis`.
+The agent's jar gains `asm-analysis`.
 
 **What no fix can close (envelope-proxy).** A proxy may be given an extractor that leaves whole what the region's unwraps. Take two runs in which the proxy buffers the same message, and no region has started yet.
 In one, the later region leaves it whole, and relay-4 demands the report within 10 s. In the other it unwraps it. Nothing that exists by then tells them apart.

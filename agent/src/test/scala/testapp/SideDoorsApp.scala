@@ -33,6 +33,10 @@ object SideDoorsApp {
   final case class Dish(id: String)
   final case class Spice(id: String)
   final case class Jar(spice: Spice)
+  final case class Checked(cargo: Cargo)
+  final case class Coded(id: String)
+  final case class Secret(id: String)
+  private val recode: Any => Any = { case Coded(id) => Secret(id); case other => other }
 
   private val done = new Semaphore(0)
 
@@ -162,11 +166,14 @@ object SideDoorsApp {
       case Crate(cargo) => ("one", cargo)
       case it: Command  => ("one", it)
       case it: Jar      => ("one", it)
+      case it @ (_: Checked | _: Coded) => ("one", recode(it))
       case Recipe(id)   => ("one", Dish(id))
     }, _ => "1")
     proxy ! Crate(Cargo("held"))
     proxy ! Command(Cargo("left whole"))
     proxy ! Recipe("held")
+    proxy ! Checked(Cargo("left whole by a function"))
+    proxy ! Coded("held")
     proxy ! Jar(Spice("for a region that unwraps it"))
     Await.result(Patterns.ask(proxy, Identify(0), 60000), 1.minute)
     0

@@ -28,7 +28,7 @@ class SideDoorsIT {
         Stream.of(EventKind.SEND, EventKind.PERSIST, EventKind.UNHANDLED, EventKind.DEAD_LETTER)
             .map(event -> new CapturePlan.Capture(event, null, "Item", List.of("id")))
             .collect(Collectors.toCollection(ArrayList::new));
-    for (String type : List.of("Cargo", "Dish", "Ice", "Spice")) {
+    for (String type : List.of("Cargo", "Dish", "Ice", "Spice", "Secret")) {
       captures.add(new CapturePlan.Capture(EventKind.SEND, null, type, List.of()));
     }
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), captures);
@@ -126,6 +126,12 @@ class SideDoorsIT {
   @EnabledIfSystemProperty(named = "open", matches = "true")
   void soIsThatOfOneThatOnlyAnotherNodesExtractorTakesOut() {
     assertOwnedUpTo("Spice", 1);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void soIsThatOfOneThatAFunctionValueWillMake() {
+    assertOwnedUpTo("Secret", 1);
   }
 
   private static void assertOwnedUpTo(String type, int times) {

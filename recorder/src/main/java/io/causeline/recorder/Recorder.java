@@ -264,12 +264,8 @@ public final class Recorder implements AutoCloseable {
     omit(context, whose, type, events -> events.reading(framework, event, type));
   }
 
-  /**
-   * The same for the send of a message that went inside an envelope of the application's.
-   *
-   * @param type null if it may be any
-   */
-  public void omitSendInside(Context context, Class<?> envelope, @Nullable Class<?> type) {
+  /** The same for the send of a message that went inside an envelope of the application's. */
+  public void omitSendInside(Context context, Class<?> envelope, Class<?> type) {
     omit(context, framework, envelope, events -> events.ofExtracted(framework, envelope, type));
   }
 

@@ -61,26 +61,23 @@ public final class UnrecordedEvents {
   }
 
   /** The same for the send of a message that a relay has taken out of one of the application's. */
-  public Reading ofExtracted(ActorState standIn, Class<?> envelope, @Nullable Class<?> type) {
-    Class<?> key = type == null ? void.class : type;
+  public Reading ofExtracted(ActorState standIn, Class<?> envelope, Class<?> type) {
     ClassTable<Reading> table = byEnvelope.get(envelope);
     table = table != null ? table : byEnvelope.put(envelope, new ClassTable<>());
-    Reading known = table.get(key);
-    return known != null ? known : table.put(key, learnExtracted(standIn, envelope, type));
+    Reading known = table.get(type);
+    return known != null ? known : table.put(type, learnExtracted(standIn, envelope, type));
   }
 
   /** The sender is not known here. A name that fits the envelope too has that one's send. */
   @DontInline
-  private Reading learnExtracted(ActorState standIn, Class<?> envelope, @Nullable Class<?> type) {
+  private Reading learnExtracted(ActorState standIn, Class<?> envelope, Class<?> type) {
     AppliedPlan applied = role.appliedPlan;
     List<String> types =
         applied.plan.captures().stream()
             .filter(capture -> capture.event() == EventKind.SEND)
             .flatMap(capture -> Stream.ofNullable(capture.type()))
             .distinct()
-            .filter(
-                written ->
-                    type == null || applied.means(written, type, role.role) != Namesakes.Fit.NO)
+            .filter(written -> applied.means(written, type, role.role) != Namesakes.Fit.NO)
             .filter(written -> applied.means(written, envelope, role.role) == Namesakes.Fit.NO)
             .map(Shape::unrecorded)
             .toList();

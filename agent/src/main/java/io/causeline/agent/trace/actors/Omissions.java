@@ -10,7 +10,6 @@ import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.sharding.Extractors;
-import io.causeline.agent.trace.sharding.Extractors.Content;
 import io.causeline.recorder.Privileged;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
@@ -36,7 +35,7 @@ public final class Omissions {
   private static final IdentityTable<Foreseen> HELD = new IdentityTable<>();
 
   /** What has been owned up to for the send with this stamp. */
-  private record Foreseen(long record, long tick, Set<Content> contents) {}
+  private record Foreseen(long record, long tick, Set<Class<?>> contents) {}
 
   private Omissions() {}
 
@@ -78,7 +77,8 @@ public final class Omissions {
   public static void extracted(Frame relay, Object sent, Object message) {
     if (MessageClasses.isApplications(sent)
         && MessageClasses.isApplications(message)
-        && !isForeseen(relay, sent, new Content(message.getClass(), true))) {
+        && !isForeseen(relay, sent, message.getClass())) {
+      Extractors.noteUnwrapped(sent);
       Node.recorder().omitSendInside(relay.context, sent.getClass(), message.getClass());
     }
   }
@@ -93,11 +93,10 @@ public final class Omissions {
         || !MessageClasses.isApplications(sent)) {
       return;
     }
-    Set<Content> contents = Extractors.contentsAt(relay.traced.instance(), sent);
-    for (Content content : contents) {
+    Set<Class<?>> contents = Extractors.contentsAt(relay.traced.instance(), sent);
+    for (Class<?> content : contents) {
       if (!isForeseen(relay, sent, content)) {
-        Class<?> type = content.isExact() ? content.type() : null;
-        Node.recorder().omitSendInside(relay.context, sent.getClass(), type);
+        Node.recorder().omitSendInside(relay.context, sent.getClass(), content);
       }
     }
     if (!contents.isEmpty()) {
@@ -105,7 +104,7 @@ public final class Omissions {
     }
   }
 
-  private static boolean isForeseen(Frame relay, Object sent, Content content) {
+  private static boolean isForeseen(Frame relay, Object sent, Class<?> content) {
     Foreseen held = HELD.isEmpty() ? null : HELD.get(sent);
     return held != null
         && Stamp.isRecord(held.record)

@@ -1,18 +1,22 @@
 package io.causeline.agent.trace.sharding;
 
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.sharding.Operand.Pair;
 import io.causeline.agent.trace.sharding.Operand.Real;
 import io.causeline.agent.trace.sharding.Operand.Some;
 import io.causeline.agent.trace.sharding.Operand.Special;
+import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** Foresees what an extractor, a partial function to an id and a message, makes of a message. */
 public final class Extractors {
@@ -27,6 +31,15 @@ public final class Extractors {
                   .filter(Field::trySetAccessible)
                   .toList());
 
+  /** Whether an extractor in this JVM has taken another message out of one of this class. */
+  private static final ClassFacts<AtomicBoolean> IS_ENVELOPE =
+      ClassFacts.from(type -> new AtomicBoolean());
+
+  private static final ClassFacts<List<Field>> HOLDERS =
+      ClassFacts.from(
+          type ->
+              Reflect.instanceFields(type).stream().filter(Extractors::mayHoldMessage).toList());
+
   /** The extractors that leave every message of a class whole. */
   private static final ClassFacts<IdentityTable<Boolean>> LEAVE_WHOLE =
       ClassFacts.from(type -> new IdentityTable<>());
@@ -40,8 +53,38 @@ public final class Extractors {
 
   private Extractors() {}
 
-  /** What the extractor of this region or shard will make of the message. */
-  public static Set<Content> contentsAt(Object actor, Object message) {
+  public static void noteUnwrapped(Object envelope) {
+    IS_ENVELOPE.get(envelope.getClass()).setRelease(true);
+  }
+
+  /**
+   * What the extractor of this region or shard will make of the message. Where its code does not
+   * show that, the fields of a known envelope count. Most such messages stay whole, so a gap for
+   * every rule would come with each shard's start.
+   */
+  public static Set<Class<?>> contentsAt(Object actor, Object message) {
+    Set<Class<?>> classes = new HashSet<>();
+    for (Content content : foreseenAt(actor, message)) {
+      if (content.isExact) {
+        classes.add(content.type);
+      } else if (IS_ENVELOPE.get(message.getClass()).get()) {
+        HOLDERS.get(message.getClass()).stream()
+            .flatMap(field -> Stream.ofNullable(Reflect.read(field, message)))
+            .forEach(inside -> classes.add(inside.getClass()));
+      }
+    }
+    return classes;
+  }
+
+  /** Ids, amounts and other fields of the platform's types are left out. */
+  private static boolean mayHoldMessage(Field field) {
+    Class<?> type = field.getType();
+    boolean isPlain = type.isPrimitive() || Framework.isPlatform(type.getName());
+    return (!isPlain || type == Object.class || type == Serializable.class)
+        && field.trySetAccessible();
+  }
+
+  private static Set<Content> foreseenAt(Object actor, Object message) {
     for (Field field : PARTIAL_FUNCTIONS.get(actor.getClass())) {
       if (field.getName().endsWith("extractEntityId")) {
         return contents(Objects.requireNonNull(Reflect.read(field, actor)), message);

@@ -30,6 +30,8 @@ import org.objectweb.asm.tree.analysis.Frame;
  */
 final class Walk {
   private static final int DEPTH_MAX = 8;
+
+  /** At each depth. */
   private static final int CALLS_MAX = 64;
 
   /** For one call, without its callees. */
@@ -40,7 +42,7 @@ final class Walk {
   /** Whether another message of the same class might have taken other ways. */
   boolean dependsOnContent;
 
-  private int calls;
+  private final int[] calls = new int[DEPTH_MAX + 1];
 
   Walk(Object message) {
     this.message = message;
@@ -48,7 +50,8 @@ final class Walk {
 
   /** All that the code may return. Null if that cannot be told. */
   @Nullable Set<Operand> resultsOf(@Nullable Code code, List<Operand> arguments, int depth) {
-    if (code == null || depth > DEPTH_MAX || ++calls > CALLS_MAX) {
+    // A long way to the id must leave room for the shallow calls that make the pair.
+    if (code == null || depth > DEPTH_MAX || ++calls[depth] > CALLS_MAX) {
       return null;
     }
     try {
