@@ -6,8 +6,8 @@
 
 **Cause.** Read from the code. The body runs in the connection's interpreter, which follows the handler's strand only through the callback of a future that completes later. `RequestHandling.end` reads a completed future inside the handler's own frame.
 
-**Fix.** The connection's stream goes on after the handler's run. The first fix spared whole responses, and so left dialect-6b.
+**Fix.** The connection's stream goes on after the handler's run, if the body is streamed or stages of the application's follow the route. A whole response of a plain handler needs no such record.
 
-**Cost.** Two more records for each request.
+**Cost.** Two more records for each such request.
 
 **Test.** The scenes `http` and `httpFlow` of `OrderIT`, and `lab/finds/run dialect-6`.

@@ -6,8 +6,7 @@
 
 **Cause.** As for [dialect-6](dialect-6-streamed-answer.md), the connection's interpreter does not follow a handler that answers at once. Here the response is strict.
 
-**Fix.** That of [dialect-6](dialect-6-streamed-answer.md), for every response.
+**What was tried.** The fix of [dialect-6](dialect-6-streamed-answer.md), for every response. That passed the find. But a later request's streamed body on the same connection then came after every earlier route,
+which hid 6 races of 6 (idiom-1). That is the commoner case, so it was undone. The connection's end, and not its stream, would have to follow the routes.
 
-**Cost.** None was measured.
-
-**Test.** `lab/finds/run dialect-6b`.
+**State.** Open. `lab/finds/run dialect-6b` shows it.

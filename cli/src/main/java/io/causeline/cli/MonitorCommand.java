@@ -1,7 +1,6 @@
 package io.causeline.cli;
 
 import io.causeline.api.Refusal;
-import io.causeline.ledger.security.MonitorTrust;
 import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.MonitorConfig;
@@ -173,7 +172,7 @@ final class MonitorCommand implements Callable<Integer> {
             threads);
     if (credentials != null) {
       RoleFolder.require(Access.MONITOR, credentials);
-      MonitorTrust.requireUsableKey(RoleFolder.load(credentials));
+      RoleFolder.load(credentials).requireUsableKey();
     }
     Ports.requireFree(InetAddress.getByName(host), address.port(), MonitorAddress.PORTS);
     return config;

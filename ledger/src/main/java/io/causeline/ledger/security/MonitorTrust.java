@@ -3,11 +3,8 @@ package io.causeline.ledger.security;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.net.Socket;
-import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.security.interfaces.ECKey;
-import java.util.Set;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -32,21 +29,9 @@ public final class MonitorTrust extends X509ExtendedTrustManager {
     return new MonitorTrust((X509TrustManager) own.trust().getTrustManagers()[0]);
   }
 
-  /** Throws unless the ledger's TLS, which is BoringSSL, accepts this kind of key. */
-  public static void requireUsableKey(Credentials own) throws IOException {
-    PublicKey key = own.chain()[0].getPublicKey();
-    boolean usable =
-        key instanceof ECKey onCurve
-            ? Set.of(256, 384).contains(onCurve.getParams().getOrder().bitLength())
-            : key.getAlgorithm().equals("RSA");
-    if (!usable) {
-      throw new IOException("a monitor's key must be RSA, or EC on P-256 or P-384");
-    }
-  }
-
   /** Throws unless monitors that all had these credentials would accept each other. */
   static void requireAccepted(Credentials own) throws IOException {
-    requireUsableKey(own);
+    own.requireUsableKey();
     try {
       of(own).checkClientTrusted(own.chain(), "UNKNOWN");
       of(own).checkServerTrusted(own.chain(), "UNKNOWN");

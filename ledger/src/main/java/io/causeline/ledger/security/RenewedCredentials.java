@@ -11,7 +11,6 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
@@ -19,6 +18,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +39,7 @@ public final class RenewedCredentials {
   private final SSLContext context;
   private List<Long> modifiedAt;
   private volatile Credentials loaded;
+  private volatile TrustManagerFactory trusted;
 
   /** Why the folder's present files are not in use, or null if they are. */
   private @Nullable String refusal;
@@ -49,6 +50,7 @@ public final class RenewedCredentials {
     this.folder = folder;
     modifiedAt = modificationTimes(folder);
     loaded = Credentials.load(folder);
+    trusted = loaded.trust();
     try {
       context = SSLContext.getInstance("TLSv1.3");
       context.init(new KeyManager[] {keys()}, new TrustManager[] {trust()}, null);
@@ -108,14 +110,13 @@ public final class RenewedCredentials {
     if (triesAgain || !times.equals(modifiedAt)) {
       modifiedAt = times;
       try {
+        // An authority that is taken out must go at once, whatever is wrong with the other files.
+        trusted = Credentials.authoritiesIn(folder);
         Credentials renewed = Credentials.load(folder);
-        // An authority that is taken out must go at once, even if the monitor's own goes with it.
-        if (!Arrays.equals(renewed.chain(), loaded.chain())) {
-          MonitorTrust.requireAccepted(renewed);
-        }
+        MonitorTrust.requireAccepted(renewed);
         loaded = renewed;
         refusal = null;
-      } catch (IOException e) {
+      } catch (IOException | GeneralSecurityException e) {
         if (!e.toString().equals(refusal)) {
           LOG.warn("the earlier credentials stay in use: {}", e.getMessage());
         }
@@ -201,7 +202,8 @@ public final class RenewedCredentials {
     }
 
     private X509TrustManager authorities() {
-      return (X509TrustManager) current().trust().getTrustManagers()[0];
+      current();
+      return (X509TrustManager) trusted.getTrustManagers()[0];
     }
   }
 }

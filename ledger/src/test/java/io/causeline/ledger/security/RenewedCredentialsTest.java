@@ -92,6 +92,15 @@ class RenewedCredentialsTest {
     assertThat(Credentials.load(reader).access()).isEqualTo(Credentials.Access.READER);
   }
 
+  @Test
+  void anAuthorityGoesThoughARenewalIsRefused() throws Exception {
+    X509Certificate[] leaked = credentials.trust().getAcceptedIssuers();
+
+    put(new TestAuthority(dir.resolve("other")).issue("monitor"), "cert.pem", "ca.pem");
+
+    assertThat(credentials.trust().getAcceptedIssuers()).isNotEmpty().doesNotContain(leaked);
+  }
+
   private void put(Path from, String... files) throws IOException {
     for (String file : files) {
       Files.copy(from.resolve(file), own.resolve(file), REPLACE_EXISTING);

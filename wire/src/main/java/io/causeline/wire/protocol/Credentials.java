@@ -20,6 +20,7 @@ import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
@@ -80,19 +81,38 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
       KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
       keys.init(identity, noPassword);
 
-      KeyStore authorities = emptyStore();
-      for (Certificate authority : certificates(folder.resolve(AUTHORITY_FILE))) {
-        authorities.setCertificateEntry("authority-" + authorities.size(), authority);
-      }
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(authorities);
-
+      TrustManagerFactory trust = authoritiesIn(folder);
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
       return new Credentials(keys, trust, context);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException("cannot load the credentials in " + folder + ": " + e, e);
     }
+  }
+
+  /** Reads only whom the folder trusts. */
+  public static TrustManagerFactory authoritiesIn(Path folder)
+      throws IOException, GeneralSecurityException {
+    KeyStore authorities = emptyStore();
+    for (Certificate authority : certificates(folder.resolve(AUTHORITY_FILE))) {
+      authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(authorities);
+    return trust;
+  }
+
+  /** Throws unless BoringSSL, which serves monitors and agents, accepts this kind of key. */
+  public Credentials requireUsableKey() throws IOException {
+    PublicKey key = chain()[0].getPublicKey();
+    boolean usable =
+        key instanceof ECKey onCurve
+            ? Set.of(256, 384).contains(onCurve.getParams().getOrder().bitLength())
+            : key.getAlgorithm().equals("RSA");
+    if (!usable) {
+      throw new IOException("an agent's or a monitor's key must be RSA, or EC on P-256 or P-384");
+    }
+    return this;
   }
 
   /** The role of whoever holds these. */

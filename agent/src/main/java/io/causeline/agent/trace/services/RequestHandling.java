@@ -31,6 +31,9 @@ public final class RequestHandling {
   private final boolean isLast;
   private @Nullable HttpConnection connection;
 
+  /** Whether the response's body is a stream, whose stages run in the connection's actor. */
+  private boolean streamsBody;
+
   /**
    * Starts the run.
    *
@@ -87,7 +90,7 @@ public final class RequestHandling {
   private void leave() {
     Completion past;
     try {
-      past = frame.pastSoFar();
+      past = !isLast || streamsBody ? frame.pastSoFar() : null;
     } finally {
       Frame.leave(frame);
     }
@@ -127,12 +130,16 @@ public final class RequestHandling {
     if (response != null && connection != null) {
       connection.noteHandled(response);
     }
+    streamsBody =
+        isLast
+            && response != null
+            && Framework.owns(response.getClass())
+            && !(Boolean) Reflect.call(response, "entity", "isStrict");
     if (response == null || !stampsResponse()) {
       call.write();
       return null;
     } else if (Framework.owns(response.getClass())) {
-      boolean whole = (Boolean) Reflect.call(response, "entity", "isStrict");
-      return StampHeaders.inPekko(response, call.respond(whole));
+      return StampHeaders.inPekko(response, call.respond(!streamsBody));
     }
     StampHeaders.putInNetty(response, call.respond(StampHeaders.isWholeInNetty(response)));
     return response;
