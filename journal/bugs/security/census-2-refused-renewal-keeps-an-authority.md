@@ -6,4 +6,8 @@
 
 **Cause.** Read from the code. `RenewedCredentials.current` takes or refuses the monitor's own certificate and its authorities together.
 
-**State.** Open. No fix has been tried. `lab/finds/run census-2` shows it.
+**Fix.** `ca.pem` is taken by itself, whatever becomes of the certificate and the key.
+
+**Cost.** None was measured.
+
+**Test.** `RenewedCredentialsTest.anAuthorityGoesThoughARenewalIsRefused`, and `lab/finds/run census-2`.

@@ -7,4 +7,10 @@ An agent with a P-521 key fails each handshake (census-3b). So does one of 0.6.0
 
 **Cause.** Neither was confirmed. `Credentials.requirePair` signs an empty message, which that JDK's EdDSA seems not to verify. The port for agents seems to accept only the kinds of key that the ledger's TLS does.
 
-**State.** Open. No fix has been tried. `lab/finds/run census-3` shows it.
+**Fix.** The trial signs some bytes.
+
+**What is left** (census-3b, open). The monitors' BoringSSL asks an agent for no such key. The agent now names that cause, but still cannot connect.
+
+**Cost.** None was measured.
+
+**Test.** `RenewedCredentialsTest.aReaderMayHaveAKindOfKeyThatNoMonitorCan`, and `lab/finds/run census-3`.

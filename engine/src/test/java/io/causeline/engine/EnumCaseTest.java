@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import scala.runtime.EnumValue;
 
 /** The classes here are laid out as Scala 3 compiles {@code enum Reply { case Free, Declined }}. */
+@SuppressWarnings("SameNameButDifferent") // One rule names both enums.
 class EnumCaseTest {
   abstract static class Reply {}
 
