@@ -204,6 +204,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [hooks-6b, seen-3 and seen-7: a message that was stashed late counted as received](bugs/actors/hooks-6b-late-stashes.md)
 - [hooks-6f and hooks-6g: a stash that the handler's own code did not show](bugs/actors/hooks-6f-a-library-stashes.md)
 - [A continuation takes its step's number from the outcome (hooks-6l-number)](bugs/actors/hooks-6l-a-continuations-step.md)
+- [idiom-2: ordinary extractors put every rule on a send under a gap](bugs/actors/idiom-2-ordinary-extractors.md)
 - [kin-1: a group router's dead letter does not follow its last routee's end](bugs/actors/kin-1-last-routee-gone.md)
 - [A set-up that threw was blamed on another kind (the rest of last-1)](bugs/actors/last-1-another-objects-factory.md)
 - [last-1, last-2 and the rest of connectors-3: a set-up's kind was guessed](bugs/actors/last-1-forecast-kinds.md)
@@ -252,6 +253,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
 - [noted-33: `agent-check` passed a node whose settings it had not read](bugs/agent/noted-33-agent-check-and-settings.md)
 - [noted-36: an exit waits for up to 4 s while no monitor answers (open)](bugs/agent/noted-36-the-exit-waits.md)
+- [A stack overflow in the middle of a record stops the ring for good (noted-47)](bugs/agent/noted-47-stack-overflow-stops-the-ring.md)
 - [outside-8: an application in a loader that shares only the JDK's packages was a gap](bugs/agent/outside-8-closed-loader.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
 - [retry-3: each run of a `CountedCompleter` that is reused with `reinitialize` takes longer than the last](bugs/agent/retry-3-reused-completer.md)
@@ -624,6 +626,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
+- [noted-1: a restore threw away what the agents had spooled](bugs/recovery/noted-1-spools-after-a-restore.md)
 - [Seven stated losses, shown on real processes](bugs/recovery/noted-1-stated-losses.md)
 - [A JVM with no spool folder that never reaches a monitor is missed (noted-6, open)](bugs/recovery/noted-6-no-trace.md)
 - [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
@@ -996,6 +999,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `encore-1` | [encore-1-peer-in-a-long-silence](bugs/gaps/encore-1-peer-in-a-long-silence.md) |
 | `encore-2` | [encore-2-neighbour-removes-a-run-past-a-restore](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md) |
 | `envelope-made` | [envelope-made](bugs/actors/envelope-made.md) |
+| `envelope-opaque` | [envelope-made](bugs/actors/envelope-made.md), [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `envelope-proxy` | [envelope-made](bugs/actors/envelope-made.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
@@ -1053,6 +1057,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hush-3` | [hush-3-apply-hands-a-mute-to-a-new-clause](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md) |
 | `hush-4` | [hush-4-deleted-return](bugs/alerts/hush-4-deleted-return.md) |
 | `hush-5` | [hush-5-renamed-set](bugs/alerts/hush-5-renamed-set.md) |
+| `idiom-1` | [dialect-6b-drained-server](bugs/services/dialect-6b-drained-server.md) |
+| `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |
 | `judge-2` | [steps-of-a-namesake](bugs/order/steps-of-a-namesake.md) |
 | `judge-3` | [unreadable-element-of-a-cause](bugs/rules/unreadable-element-of-a-cause.md) |
@@ -1147,7 +1153,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
-| `noted-1` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `noted-1` | [noted-1-spools-after-a-restore](bugs/recovery/noted-1-spools-after-a-restore.md), [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `noted-6` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
@@ -1183,6 +1189,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-43` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-44` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-45` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-47` | [noted-47-stack-overflow-stops-the-ring](bugs/agent/noted-47-stack-overflow-stops-the-ring.md) |
 | `noted-49` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-51` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
