@@ -19,4 +19,4 @@ and three silent misses were still open: encore-1, core-4d-unread and core-4c-se
 
 **Cost.** A node with such a peer costs a small write every 3 s, and its confirmations wait for that. A run with none writes nothing.
 The ledger has a new command and a key for each peer (format 9). A batch that names a change has format 6, and all others keep 5, so tapes and archives stay as they are.
-A peer that was last declared to monitors of an earlier release is not in the list until one of its nodes is heard again.
+At first the list began empty at an upgrade, which was [a silent miss](../bugs/upgrades/census-4-upgrade-forgets-a-peer.md).

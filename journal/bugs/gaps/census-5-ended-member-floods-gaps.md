@@ -6,4 +6,8 @@
 
 **Cause.** Read from the code. Each message from that node is a moment's loss, and a loss's gap closes after a second. Even an idle member sends about one a second.
 
-**State.** Open. No fix has been tried. `lab/finds/run census-5` shows it.
+**Fix.** Each such message makes a loss of the next 5 s, the time after which any node counts as silent. A member's own traffic then keeps up one gap.
+
+**Cost.** A message of a node that is truly dead, received after its end, leaves 5 s in doubt.
+
+**Tests.** `WronglyGoneTest.itsMessagesEveryFewSecondsAreOneGap`, and `lab/finds/run census-5`.

@@ -12,11 +12,11 @@ And once the JVM returns, or [its remains](noted-23-wrongly-gone.md) show that i
 
 **Not chosen.** A loss from the node's end on. A message that was stashed for an hour would then put that hour under a gap. Records do not keep their causes' clocks, so a late receive cannot be told from a late send.
 
-**Cost.** One more look at each record while the roster has such a node, which was not measured. A message of a dead node that is received after its end leaves a moment's loss.
+**Cost.** One more look at each record while the roster has such a node, which was not measured. A message of a dead node that is received after its end leaves [a loss of 5 s](census-5-ended-member-floods-gaps.md).
 
 **Tests.** `WronglyGoneTest`, seen failing, `RestoreTest` for the gap, and `lab/finds/run gale-1`.
 
 ## A node that only receives (gale-1-one-way, open)
 
 If the JVM sends nothing back, `must be followed by` is still reported for an event that it had, and the gap comes only with its return. The monitors have the same records as if it had died at the operator's word, and then the report is due.
-Outside a cluster nothing else differs. A member's heartbeats do, but no batch tells of them, and that was not built.
+So no monitor can fix this. A member of a cluster is not such a JVM, since its gossip is recorded.

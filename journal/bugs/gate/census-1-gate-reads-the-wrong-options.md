@@ -6,4 +6,8 @@
 
 **Cause.** Read from the code. `GatedJvms.watch` looks for the roll's property anywhere in a process's environment and arguments, and not for a sign of the agent itself.
 
-**State.** Open. No fix has been tried. `lab/finds/run census-1` shows it.
+**Fix.** The options count only as a word of the command, or in one of the three variables that a JVM reads. And an agent now holds the gate's roll open from its start, which shows it however it was attached. Causeline's own command is left out.
+
+**Cost.** One open file in each JVM under a gate.
+
+**Tests.** `GateIT.failsOnAJvmWithNoAgentAndOnOneThatReachesNeitherMonitorNorFolder` has both cases, and so has `lab/finds/run census-1`.

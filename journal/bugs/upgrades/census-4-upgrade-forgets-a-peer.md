@@ -6,4 +6,9 @@
 
 **Cause.** Read from the code. `PeerBook` starts empty and hears only of new batches, while the engines close the peer's old gap as abandoned.
 
-**State.** Open. No fix has been tried. `lab/finds/run census-4` shows it.
+**Fix.** The first entry of format 9 lists the peer of each such open gap, as one that no node watches. Its gap closes as soon as a node speaks of it.
+The decision had named this case as a cost, and took it for too rare to matter. An upgrade is just when members are restarted.
+
+**Cost.** An upgrade beside such a peer gives one more short gap. If the peer went in the second before the stop, an operator must close it.
+
+**Tests.** `StoredPeersTest`, and `lab/finds/run census-4`.

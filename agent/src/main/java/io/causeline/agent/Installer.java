@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import io.causeline.wire.GateRoll;
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
@@ -49,6 +50,7 @@ public final class Installer {
     if (options.equals(DryRun.OPTION)) {
       Node.use(new MemoryNode(1, CapturePlan.EMPTY, batch -> {}).recorder());
     } else {
+      GateRoll.open();
       Node.use(ShipperKeeper.prepare(options, jar));
       Call.stampWith(CallStamps.of(options));
     }

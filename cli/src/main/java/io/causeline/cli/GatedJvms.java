@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import java.util.function.Predicate;
 import io.causeline.wire.GateRoll;
 import java.io.File;
 import java.io.IOException;
@@ -27,6 +28,13 @@ final class GatedJvms {
 
   /** The framework's jar inside an application's, as Spring Boot packs it. */
   private static final Pattern INNER_JAR = Pattern.compile("(.*/)?(pekko|akka)-actor_[^/]*\\.jar");
+
+  private static final String OPTION = "-D" + GateRoll.PROPERTY;
+
+  /** A JVM reads options from these variables alone. */
+  private static final Pattern IN_VARIABLE =
+      Pattern.compile(
+          "(^|\0)(JAVA_TOOL_OPTIONS|JDK_JAVA_OPTIONS|_JAVA_OPTIONS)=[^\0]*" + Pattern.quote(OPTION));
 
   /** Starting an actor system takes a JVM several times as long. */
   private static final long WATCH_MILLIS = 50;
@@ -56,15 +64,20 @@ final class GatedJvms {
   /** Notes the JVMs that would leave no trace once they have ended. */
   void watch() {
     for (long pid : offspring.glance()) {
-      if (withoutAgent.contains(pid) || unableToSign.contains(pid) || !isJvm(pid)) {
+      if (unableToSign.contains(pid) || !isJvm(pid)) {
         continue;
       }
-      String options = Offspring.read(pid, "environ") + Offspring.read(pid, "cmdline");
-      if (options.contains("-D" + GateRoll.PROPERTY)) {
+      String words = Offspring.read(pid, "cmdline");
+      if (words.contains(SENDER) || words.contains(Main.class.getName())) {
+        continue;
+      }
+      if (showsAgent(pid, words)) {
+        // With its options in a file, it opens its jars before its agent opens the roll.
+        withoutAgent.remove(pid);
         if (hasThread(pid, GateRoll.THREAD)) {
           unableToSign.add(pid);
         }
-      } else if (!options.contains(SENDER) && isJvm(pid) && hasFramework(pid)) {
+      } else if (isJvm(pid) && hasFramework(pid)) {
         // One that is exiting shows no options, and is then no JVM any more.
         withoutAgent.add(pid);
       }
@@ -74,6 +87,20 @@ final class GatedJvms {
   /** The ids of the JVMs that had the framework and not the gate's agent. */
   Set<Long> withoutAgent() {
     return withoutAgent;
+  }
+
+  private boolean showsAgent(long pid, String words) {
+    return words.contains("\0" + OPTION)
+        || IN_VARIABLE.matcher(Offspring.read(pid, "environ")).find()
+        || hasOpen(pid, this::isRoll);
+  }
+
+  private boolean isRoll(Path descriptor) {
+    try {
+      return Files.isSameFile(descriptor, roll);
+    } catch (IOException closed) {
+      return false;
+    }
   }
 
   private static boolean isJvm(long pid) {
@@ -107,8 +134,12 @@ final class GatedJvms {
    * find the agent, which comes last.
    */
   boolean hasFramework(long pid) {
+    return hasOpen(pid, this::isFramework);
+  }
+
+  private static boolean hasOpen(long pid, Predicate<Path> wanted) {
     try (Stream<Path> open = Files.list(Path.of("/proc", String.valueOf(pid), "fd"))) {
-      return open.filter(Files::isRegularFile).anyMatch(this::isFramework);
+      return open.filter(Files::isRegularFile).anyMatch(wanted);
     } catch (IOException | UncheckedIOException ended) {
       return false;
     }

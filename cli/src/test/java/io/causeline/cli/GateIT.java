@@ -118,7 +118,8 @@ class GateIT {
           "s/monitors=[0-9.:]*/monitors=127.0.0.1:%d/; s#/roll#/absent/roll#"
               .formatted(silent.getLocalPort());
       String script =
-          "env -i %2$s & JAVA_TOOL_OPTIONS=$(echo \"$JAVA_TOOL_OPTIONS\" | sed '%1$s') %2$s; wait"
+          "echo \"$JAVA_TOOL_OPTIONS\" >\"$2.options\"; env -i \"$0\" \"@$2.options\" -cp \"$1\" \"$2\" &"
+ .concat(" env -i JAVA_OPTS=\"$JAVA_TOOL_OPTIONS\" %2$s &").concat(" JAVA_TOOL_OPTIONS=$(echo \"$JAVA_TOOL_OPTIONS\" | sed '%1$s') %2$s; wait")
               .formatted(sandbox, "\"$0\" -cp \"$1\" \"$2\"");
 
       assertThat(gateOfScript(60, APPLICATION, script).out())

@@ -43,6 +43,21 @@ class WronglyGoneTest {
   }
 
   @Test
+  void itsMessagesEveryFewSecondsAreOneGap() {
+    scene.pass(ofSeconds(5));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(6));
+    scene.west.becomes(Status.GONE);
+    for (int number = 0; number < 5; number++) {
+      scene.pass(ofSeconds(3));
+      scene.east.start("Dock", number).receives(scene.west.thread("gossip").sends("alive"));
+    }
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.gaps()).filteredOn(gap -> gap.reason().contains("declared gone")).hasSize(1);
+  }
+
+  @Test
   void aMessageThatANodeSentAfterItsEndShowsThatItsRecordsAreLost() {
     scene.pass(ofSeconds(5));
     scene.west.fallsSilent();

@@ -127,6 +127,15 @@ public final class PeerBook {
     }
   }
 
+  /** Takes a peer that was there when checking last moved, with no word of who knew it. */
+  public void noteUnwatched(String name, Entry entry) {
+    if (!byName.containsKey(name)) {
+      long at = entry.checkedThrough();
+      keep(new KnownPeer(name, List.of(), 0, at, 0, 0), at, entry);
+      finish(entry);
+    }
+  }
+
   /** While no rule was on, no gap was opened. */
   public void rulesChanged(Entry entry) {
     PeerGaps.takeInRules(entry);

@@ -1,5 +1,6 @@
 package io.causeline.wire;
 
+import org.jspecify.annotations.Nullable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
@@ -15,19 +16,36 @@ public final class GateRoll {
   /** A JVM that cannot write to the file has a thread of this name, which Linux shows the gate. */
   public static final String THREAD = "causeline-roll";
 
+  private static @Nullable FileOutputStream roll;
+
   private GateRoll() {}
 
-  public static void sign() {
+  /** Call it at the agent's start. The open file shows the gate that this JVM has the agent. */
+  public static synchronized void open() {
     String file = System.getProperty(PROPERTY);
-    if (file != null) {
-      try (FileOutputStream roll = new FileOutputStream(file, true)) {
+    try {
+      roll = file == null ? null : new FileOutputStream(file, true);
+    } catch (IOException e) {
+      System.err.println("causeline: the gate may not know of this JVM: " + e.getMessage());
+    }
+  }
+
+  public static synchronized void sign() {
+    if (System.getProperty(PROPERTY) != null && !write()) {
+      Thread sign = new Thread(GateRoll::stay, THREAD);
+      sign.setDaemon(true);
+      sign.start();
+    }
+  }
+
+  private static boolean write() {
+    try {
+      if (roll != null) {
         roll.write('+');
-      } catch (IOException e) {
-        System.err.println("causeline: the gate may not know of this JVM: " + e.getMessage());
-        Thread sign = new Thread(GateRoll::stay, THREAD);
-        sign.setDaemon(true);
-        sign.start();
       }
+      return roll != null;
+    } catch (IOException diskIsFull) {
+      return false;
     }
   }
 

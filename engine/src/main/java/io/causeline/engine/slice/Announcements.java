@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.wire.BatchHeader;
@@ -89,6 +90,7 @@ final class Announcements {
     unknownCauses.add(clock);
   }
 
+  /** Like any node, it counts as running until it has been unheard for a while. */
   void heardAfterItsEnd(int node, long clock) {
     ranOn.computeIfAbsent(node, unused -> new Span()).widen(clock);
   }
@@ -152,7 +154,7 @@ final class Announcements {
         (node, span) ->
             all.add(
                 Announcement.of(
-                    Announcement.Kind.LOST_EVENTS, node, span.from, span.to, LossCause.RAN_ON)));
+                    Announcement.Kind.LOST_EVENTS, node, span.from, span.to + Timing.NODE_SILENT, LossCause.RAN_ON)));
     spans.forEach(
         (of, span) -> {
           boolean counted =

@@ -48,6 +48,10 @@ public final class Head implements Cloneable {
   /** Until a monitor first takes agents. The time before that is no outage. */
   boolean founding;
 
+  /** Whether the list of peers has taken in those that an earlier release knew. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean listsPeers;
+
   List<Outage> outages = List.of();
   Position applied = Position.NONE;
   public long time;

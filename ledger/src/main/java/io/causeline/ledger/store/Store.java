@@ -145,6 +145,7 @@ public final class Store implements AutoCloseable {
       Command.Entry commands = Entries.read(json);
       state.head.entryFormat = commands.format();
       OverloadGap.follow(Math.max(state.head.time, commands.time()), state, writing);
+      new StoredPeers(state, writing).takeInOldGaps();
       commands.batches().forEach(batch -> apply(batch, commands, writing));
       state.head.entryFormat = Format.CURRENT;
     }

@@ -1,5 +1,9 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.store.Layout.StoredGap;
+import io.causeline.ledger.migration.OldEntries;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import io.causeline.ledger.StoredRules;
 import io.causeline.report.Gap;
 import io.causeline.report.KnownPeer;
@@ -14,10 +18,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the {@link PeerBook} to the ledger's state and database. */
 record StoredPeers(State ledger, Database.Writing writing) implements PeerBook.Entry {
+  private static final Pattern OLD_REASON = Pattern.compile("peer (\\S+) has no agent");
+
   static PeerBook read(Database.Reading stored) {
     List<KnownPeer> all = new ArrayList<>();
     stored.ascend(Layout.PEERS, "", (name, json) -> all.add(Codec.read(json, KnownPeer.class)));
     return new PeerBook(all);
+  }
+
+  /** Before format 9, only its open gap told of a peer. Its nodes may never be heard again. */
+  void takeInOldGaps() {
+    if (ledger.head.listsPeers || !OldEntries.listsPeers(ledger.head.entryFormat)) {
+      return;
+    }
+    ledger.head.listsPeers = true;
+    for (String id : openLosses()) {
+      StoredGap stored = writing.get(Layout.gap(id), StoredGap.class);
+      Matcher reason = OLD_REASON.matcher(stored == null ? "" : stored.gap().reason());
+      if (reason.lookingAt()) {
+        ledger.peers.noteUnwatched(reason.group(1), this);
+      }
+    }
   }
 
   @Override
