@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.CurrentArchive;
@@ -44,6 +45,8 @@ public final class SimStore implements AutoCloseable {
 
   /** What the leader puts in its entries. */
   public long listeningSince;
+
+  int format = Format.CURRENT;
 
   public SimStore(List<Member> members) {
     this.members = members;
@@ -163,6 +166,9 @@ public final class SimStore implements AutoCloseable {
   private void apply(List<byte[]> commands, long time) {
     byte[] json =
         Entries.entry(time, listeningSince, List.of(Entries.batch(1, ++entries, commands)));
+    if (format != Format.CURRENT) {
+      json = new String(json, UTF_8).replaceFirst("\\d+", "" + format).getBytes(UTF_8);
+    }
     var data =
         StateMachineLogEntryProto.newBuilder().setLogData(UnsafeByteOperations.unsafeWrap(json));
     store.apply(LogEntryProto.newBuilder().setIndex(entries).setStateMachineLogEntry(data).build());
