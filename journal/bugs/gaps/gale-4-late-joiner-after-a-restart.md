@@ -6,4 +6,10 @@
 
 **Cause.** A monitor that starts after an edit knows only the old rule's name and times (`PastRules.unseen`). `UnseenRun` then assumes a clause that needs no order and has no window. The fix of chaos-4 names this as its cost.
 
-**State.** Open. No fix has been tried. `lab/finds/run gale-4` shows it.
+**Fix.** Each edit tells the ledger the reaches of each rule's clauses that need no order. It keeps the longest of all versions, and a monitor uses those for versions that it never compiled.
+
+**Not chosen.** Compiling the sets' old texts at each start. Only 50 are kept, and each may need the other sets of its time.
+
+**Cost.** A new field in ledger format 9. A rule that was installed under an earlier format has versions that told nothing, so it keeps the wide gap.
+
+**Tests.** `LedgerTest.aRulesUnorderedReachesAreKnownOnlyIfAllItsVersionsToldThem`, and `lab/finds/run gale-4`.

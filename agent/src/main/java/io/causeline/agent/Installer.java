@@ -1,6 +1,5 @@
 package io.causeline.agent;
 
-import io.causeline.wire.GateRoll;
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
@@ -14,6 +13,7 @@ import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.ShipperKeeper;
 import io.causeline.recorder.fields.Modules;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.GateRoll;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles;

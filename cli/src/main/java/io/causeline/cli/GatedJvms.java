@@ -1,6 +1,5 @@
 package io.causeline.cli;
 
-import java.util.function.Predicate;
 import io.causeline.wire.GateRoll;
 import java.io.File;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -34,7 +34,8 @@ final class GatedJvms {
   /** A JVM reads options from these variables alone. */
   private static final Pattern IN_VARIABLE =
       Pattern.compile(
-          "(^|\0)(JAVA_TOOL_OPTIONS|JDK_JAVA_OPTIONS|_JAVA_OPTIONS)=[^\0]*" + Pattern.quote(OPTION));
+          "(^|\0)(JAVA_TOOL_OPTIONS|JDK_JAVA_OPTIONS|_JAVA_OPTIONS)=[^\0]*"
+              + Pattern.quote(OPTION));
 
   /** Starting an actor system takes a JVM several times as long. */
   private static final long WATCH_MILLIS = 50;

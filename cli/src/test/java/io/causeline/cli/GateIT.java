@@ -119,7 +119,8 @@ class GateIT {
               .formatted(silent.getLocalPort());
       String script =
           "echo \"$JAVA_TOOL_OPTIONS\" >\"$2.options\"; env -i \"$0\" \"@$2.options\" -cp \"$1\" \"$2\" &"
- .concat(" env -i JAVA_OPTS=\"$JAVA_TOOL_OPTIONS\" %2$s &").concat(" JAVA_TOOL_OPTIONS=$(echo \"$JAVA_TOOL_OPTIONS\" | sed '%1$s') %2$s; wait")
+              .concat(" env -i JAVA_OPTS=\"$JAVA_TOOL_OPTIONS\" %2$s &")
+              .concat(" JAVA_TOOL_OPTIONS=$(echo \"$JAVA_TOOL_OPTIONS\" | sed '%1$s') %2$s; wait")
               .formatted(sandbox, "\"$0\" -cp \"$1\" \"$2\"");
 
       assertThat(gateOfScript(60, APPLICATION, script).out())

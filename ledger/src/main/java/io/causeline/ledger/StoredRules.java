@@ -107,10 +107,19 @@ public record StoredRules(
    * A rule as compiled. A fingerprint changes when the meaning does.
    *
    * @param clauses their fingerprints
+   * @param unorderedReaches the reach of each clause that needs no order; null before format 9
    */
-  public record Definition(String name, String fingerprint, List<String> clauses) {
+  public record Definition(
+      String name,
+      String fingerprint,
+      List<String> clauses,
+      @Nullable List<Long> unorderedReaches) {
     public Definition {
       clauses = Objects.requireNonNullElse(clauses, List.of());
+    }
+
+    public Definition(String name, String fingerprint, List<String> clauses) {
+      this(name, fingerprint, clauses, null);
     }
 
     /** A rule whose clauses are kept or lost all together. */

@@ -154,6 +154,7 @@ public record View(
    * @param missed by consumer, what was deleted before its cursor had passed it
    * @param lineage the history that they keep
    * @param nodesWithPeers those that know a peer with no agent
+   * @param unorderedReaches by rule, the longest that any of its versions had, if all are known
    * @param outages the latest few times of which they know nothing
    * @param founding whether no monitor has ever taken agents
    * @param skipped the positions that no reader can have had from this feed
@@ -169,6 +170,7 @@ public record View(
       Lineage lineage,
       ForgottenNodes forgottenNodes,
       Set<Integer> nodesWithPeers,
+      Map<String, List<Long>> unorderedReaches,
       List<Outage> outages,
       boolean founding,
       SkippedPositions skipped) {
@@ -184,6 +186,7 @@ public record View(
             Lineage.FIRST,
             ForgottenNodes.NONE,
             Set.of(),
+            Map.of(),
             List.of(),
             /* founding= */ false,
             SkippedPositions.NONE);
@@ -191,6 +194,7 @@ public record View(
     public Storage {
       deletions = Objects.requireNonNullElse(deletions, Deletions.ofUnknownRules(deletedThrough));
       nodesWithPeers = Objects.requireNonNullElse(nodesWithPeers, Set.of());
+      unorderedReaches = Objects.requireNonNullElse(unorderedReaches, Map.of());
       outages = Objects.requireNonNullElse(outages, List.of());
     }
 

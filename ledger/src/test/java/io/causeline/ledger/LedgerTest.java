@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,21 @@ class LedgerTest {
     ledger.peerGone(PeerGaps.closed(Digest.of("a"), open, ledger.view().rosterTime())).get();
     ledger.applyRules("two", List.of(new Definition("s", "1"))).get();
     assertThat(ledger.view().openLosses()).isEmpty();
+  }
+
+  @Test
+  void aRulesUnorderedReachesAreKnownOnlyIfAllItsVersionsToldThem() throws Exception {
+    ledger.applyRules("0", List.of(new Definition("old", "0"))).get();
+    for (long reach : List.of(5L, Long.MAX_VALUE, 3L)) {
+      List<Definition> rules =
+          Stream.of("old", "new")
+              .map(name -> new Definition(name, "" + reach, List.of(), List.of(reach)))
+              .toList();
+      ledger.applyRules("" + reach, rules).get();
+    }
+
+    assertThat(ledger.view().storage().unorderedReaches())
+        .isEqualTo(Map.of("new", List.of(Long.MAX_VALUE, 5L)));
   }
 
   @Test

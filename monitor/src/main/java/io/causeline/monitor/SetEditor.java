@@ -2,6 +2,7 @@ package io.causeline.monitor;
 
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
+import io.causeline.engine.host.PastRule;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RuleTags;
@@ -124,7 +125,10 @@ final class SetEditor {
         .map(
             rule ->
                 new StoredRules.Definition(
-                    rule.name(), rule.fingerprint(), rule.clauseFingerprints()))
+                    rule.name(),
+                    rule.fingerprint(),
+                    rule.clauseFingerprints(),
+                    PastRule.unorderedReaches(rule)))
         .toList();
   }
 }

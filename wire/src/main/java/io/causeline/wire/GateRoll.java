@@ -1,9 +1,9 @@
 package io.causeline.wire;
 
-import org.jspecify.annotations.Nullable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file to which each JVM under {@code gate} adds one byte when it starts an actor system. The

@@ -2,6 +2,7 @@ package io.causeline.engine.host;
 
 import io.causeline.report.InstalledClause;
 import io.causeline.rules.Clause;
+import io.causeline.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public record PastRule(
     String name, long installedAt, long endedAt, @Nullable List<Long> unorderedReaches) {
 
+  public static List<Long> unorderedReaches(Rule rule) {
+    return rule.clauses().stream().filter(Clause::needsNoOrder).map(Clause::reachMicros).toList();
+  }
+
   /** The rules of which some clause ends at a change. */
   public static List<PastRule> between(
       List<InstalledRule> before, List<InstalledRule> after, long changedAt) {
@@ -25,12 +30,7 @@ public record PastRule(
     for (InstalledRule old : before) {
       String name = old.rule().name();
       if (!kept.getOrDefault(name, List.of()).containsAll(old.clauses())) {
-        List<Long> reaches =
-            old.rule().clauses().stream()
-                .filter(Clause::needsNoOrder)
-                .map(Clause::reachMicros)
-                .toList();
-        past.add(new PastRule(name, old.installedAt(), changedAt, reaches));
+        past.add(new PastRule(name, old.installedAt(), changedAt, unorderedReaches(old.rule())));
       }
     }
     return past;

@@ -154,7 +154,11 @@ final class Announcements {
         (node, span) ->
             all.add(
                 Announcement.of(
-                    Announcement.Kind.LOST_EVENTS, node, span.from, span.to + Timing.NODE_SILENT, LossCause.RAN_ON)));
+                    Announcement.Kind.LOST_EVENTS,
+                    node,
+                    span.from,
+                    span.to + Timing.NODE_SILENT,
+                    LossCause.RAN_ON)));
     spans.forEach(
         (of, span) -> {
           boolean counted =

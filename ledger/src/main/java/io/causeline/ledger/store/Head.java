@@ -112,6 +112,10 @@ public final class Head implements Cloneable {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   Map<String, List<Long>> asideChanges = Map.of();
 
+  /** As {@link UnorderedReaches} keeps them. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  Map<String, List<Long>> unorderedReaches = Map.of();
+
   Membership membership = Membership.NONE;
   List<String> workers = List.of();
 
@@ -218,6 +222,7 @@ public final class Head implements Cloneable {
         lineage,
         forgottenNodes,
         nodesWithPeers,
+        unorderedReaches,
         outages,
         founding,
         skipped);

@@ -280,6 +280,7 @@ public final class State {
       SetHistory.add(
           writing, set, new SetVersion(version, Times.instant(head.time), names, edit.text()));
     }
+    UnorderedReaches.follow(edit.rules(), rules.current(), next.current(), head);
     List<String> newlyHeard =
         next.current().rules().stream()
             .map(Installed::name)

@@ -1,10 +1,8 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.store.Layout.StoredGap;
-import io.causeline.ledger.migration.OldEntries;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.migration.OldEntries;
+import io.causeline.ledger.store.Layout.StoredGap;
 import io.causeline.report.Gap;
 import io.causeline.report.KnownPeer;
 import io.causeline.report.NodeState;
@@ -13,6 +11,8 @@ import io.causeline.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

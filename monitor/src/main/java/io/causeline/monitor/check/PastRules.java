@@ -8,6 +8,7 @@ import io.causeline.report.InstalledClause;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,11 +22,12 @@ final class PastRules {
   private List<InstalledRule> on = List.of();
 
   /** Takes each version that this monitor has compiled. The rule that ended last comes last. */
-  List<PastRule> before(StoredRules next, List<InstalledRule> nextOn) {
+  List<PastRule> before(
+      StoredRules next, List<InstalledRule> nextOn, Map<String, List<Long>> reaches) {
     all.addAll(PastRule.between(on, nextOn, next.appliedAt()));
     if (next.version() != stored.version() + 1) {
       Set<String> known = on.stream().map(it -> it.rule().name()).collect(Collectors.toSet());
-      unseen(next).filter(rule -> !known.contains(rule.name())).forEach(all::add);
+      unseen(next, reaches).filter(rule -> !known.contains(rule.name())).forEach(all::add);
     }
     all.sort(Comparator.comparingLong(PastRule::endedAt));
     all.subList(0, Math.max(0, all.size() - KEPT_MAX)).clear();
@@ -34,15 +36,29 @@ final class PastRules {
     return List.copyOf(all);
   }
 
-  /** Of versions that this monitor never compiled, the ledger tells only names and times. */
-  private Stream<PastRule> unseen(StoredRules next) {
+  /**
+   * Of versions that this monitor never compiled, the ledger tells only names, times and reaches.
+   */
+  private Stream<PastRule> unseen(StoredRules next, Map<String, List<Long>> reaches) {
     return Stream.concat(
         next.removed().stream()
             .filter(rule -> rule.removedAt() > stored.appliedAt())
-            .map(rule -> new PastRule(rule.name(), rule.installedAt(), rule.removedAt(), null)),
+            .map(
+                rule ->
+                    new PastRule(
+                        rule.name(),
+                        rule.installedAt(),
+                        rule.removedAt(),
+                        reaches.get(rule.name()))),
         next.rules().stream()
             .filter(rule -> !stored.rules().contains(rule))
-            .map(rule -> new PastRule(rule.name(), rule.installedAt(), changedBy(rule, next), null))
+            .map(
+                rule ->
+                    new PastRule(
+                        rule.name(),
+                        rule.installedAt(),
+                        changedBy(rule, next),
+                        reaches.get(rule.name())))
             .filter(rule -> rule.endedAt() > rule.installedAt()));
   }
 

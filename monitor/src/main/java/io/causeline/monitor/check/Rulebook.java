@@ -118,7 +118,11 @@ public final class Rulebook {
       List<InstalledRule> on = switchedOn(compiled, stored);
       var rules =
           new RuleEdition(
-              stored.version(), on, List.copyOf(ended), past.before(stored, on), unlistedThrough);
+              stored.version(),
+              on,
+              List.copyOf(ended),
+              past.before(stored, on, view.storage().unorderedReaches()),
+              unlistedThrough);
       current = new Edition(rules, plan, view.rosterTime());
       problem = null;
     } catch (RuleException e) {

@@ -1,9 +1,9 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.Format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.CurrentArchive;
+import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Series;
 import io.causeline.ledger.StoredFindings;

@@ -21,7 +21,17 @@ class StoredPeersTest {
       store.found(false, NOW);
       store.applyRules("text", List.of(new Definition("r", "1")), NOW);
       String reason = LossCause.peerWithoutAgent("old#1").text();
-      var gap = new Gap(Gap.DECLARED_LOSS + "a-1", List.of("r"), Times.instant(NOW), null, reason, null, null, null, List.of());
+      var gap =
+          new Gap(
+              Gap.DECLARED_LOSS + "a-1",
+              List.of("r"),
+              Times.instant(NOW),
+              null,
+              reason,
+              null,
+              null,
+              null,
+              List.of());
       store.flag(List.of(gap), 0, NOW);
 
       store.format = 9;
