@@ -16,4 +16,6 @@ and its sign says that the event may be any older. To take cluster time alone wo
 **Cost.** One more reading of the clock for each dated read, which was not measured. While the clocks differ, the archives are asked as for an event with no timestamp.
 
 **What remains.** Nothing shows that a writer with no agent had a clock that was over a minute slow.
+Take a payment that was written an hour ago by a right clock, and one that was written just now by a clock that is an hour slow. The journal has the same bytes, and the monitors get the same records.
+Only the first breaks `within 5m`. To doubt both would leave a gap at each recovery of an event from before the agent was attached, for years.
 `lab/finds/run skew-5-writer` shows it, and is expected to fail.

@@ -14,4 +14,4 @@ losses went on. Each came back as a new loss with the next slice, which made eve
 **Result.** One run of that script, on four crowded cores: 30 of 30 reported, at 52% of a core. The work is still proportional to the silent nodes, for each slice and partition.
 Removed members now stay silent too, so `nodes gone` is what ends it.
 
-**Cost.** A checkpoint holds an entry for each silent node, with no limit but their number.
+**Cost.** A checkpoint holds an entry for each silent node, with no limit but their number. That is open, as review-4-unbounded. Folding them into one loss would bound it, but every unrelated node's verdicts would then be in doubt.
