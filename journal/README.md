@@ -205,7 +205,6 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [hooks-6f and hooks-6g: a stash that the handler's own code did not show](bugs/actors/hooks-6f-a-library-stashes.md)
 - [A continuation takes its step's number from the outcome (hooks-6l-number)](bugs/actors/hooks-6l-a-continuations-step.md)
 - [idiom-2: ordinary extractors put every rule on a send under a gap](bugs/actors/idiom-2-ordinary-extractors.md)
-- [idiom-2: ordinary extractors put every rule on a send under a gap](bugs/actors/idiom-2-whole-command.md)
 - [kin-1: a group router's dead letter does not follow its last routee's end](bugs/actors/kin-1-last-routee-gone.md)
 - [A set-up that threw was blamed on another kind (the rest of last-1)](bugs/actors/last-1-another-objects-factory.md)
 - [last-1, last-2 and the rest of connectors-3: a set-up's kind was guessed](bugs/actors/last-1-forecast-kinds.md)
@@ -721,6 +720,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [dialect-7: a Pekko HTTP server has no entrance for a cancelled response](bugs/services/dialect-7-cancelled-feed.md)
 - [dialect-8: `through` does not pass a route's own callbacks](bugs/services/dialect-8-mapped-ask.md)
 - [idiom-1: a streamed response comes after other requests' routes](bugs/services/idiom-1-stream-after-a-stranger.md)
+- [idiom-1b: a streamed response comes after the routes of other streamed responses](bugs/services/idiom-1b-two-streamed-responses.md)
 - [idiom-3: `through` does not pass from a route to its streamed response](bugs/services/idiom-3-streamed-after-an-ask.md)
 - [idiom-4: the last element of `groupedWithin` loses its causes](bugs/services/idiom-4-last-of-a-group.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
@@ -1061,8 +1061,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hush-3` | [hush-3-apply-hands-a-mute-to-a-new-clause](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md) |
 | `hush-4` | [hush-4-deleted-return](bugs/alerts/hush-4-deleted-return.md) |
 | `hush-5` | [hush-5-renamed-set](bugs/alerts/hush-5-renamed-set.md) |
-| `idiom-1` | [idiom-1-stream-after-a-stranger](bugs/services/idiom-1-stream-after-a-stranger.md) |
-| `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md), [idiom-2-whole-command](bugs/actors/idiom-2-whole-command.md) |
+| `idiom-1` | [idiom-1-stream-after-a-stranger](bugs/services/idiom-1-stream-after-a-stranger.md), [idiom-1b-two-streamed-responses](bugs/services/idiom-1b-two-streamed-responses.md) |
+| `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `idiom-3` | [idiom-3-streamed-after-an-ask](bugs/services/idiom-3-streamed-after-an-ask.md) |
 | `idiom-4` | [idiom-4-last-of-a-group](bugs/services/idiom-4-last-of-a-group.md) |
 | `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |

@@ -6,4 +6,6 @@
 
 **Cause.** Read from the code. `RequestHandling.leave` puts a connection's interpreter after each of its routes. A body's stages run in that interpreter, and a new connection follows the closed ones.
 
-**State.** Open. `lab/finds/run idiom-1` shows it.
+**Fix.** dialect-6b's fix is undone. That leaves [idiom-1b](idiom-1b-two-streamed-responses.md).
+
+**Test.** `lab/finds/run idiom-1`.

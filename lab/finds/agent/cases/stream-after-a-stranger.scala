@@ -15,7 +15,10 @@ object Main extends Case {
     val port = sys.env("PORT").toInt + 9
     val text = ContentTypes.`text/plain(UTF-8)`
     val route = parameter("k") { k =>
-      path("pay") { dock() ! Ack(k); complete(k) } ~ path("release") {
+      path("pay") {
+        dock() ! Ack(k)
+        if (sys.env.contains("BOTH_STREAM")) complete(HttpEntity(text, Source.single(ByteString(k)))) else complete(k)
+      } ~ path("release") {
         if (control) complete(HttpEntity(text, row(k))) else complete(HttpEntity(text, Source.single(k).map(row)))
       }
     }
