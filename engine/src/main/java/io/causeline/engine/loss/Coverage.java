@@ -145,6 +145,11 @@ public final class Coverage {
         && (known.crossings.mayJoin(from, to) || anyNodeLacksRecords(from, to));
   }
 
+  /** Whether any node may have read a crossing up to this time. */
+  public boolean mayHaveReadBy(long time) {
+    return known.crossings.wasAnyRead(0, time);
+  }
+
   /** A crossing joins nodes that are not tied, so this takes no view. */
   public boolean anyNodeLacksRecords(long from, long to) {
     return anyNodeLostEvents(from, to)

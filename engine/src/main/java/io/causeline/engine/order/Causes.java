@@ -189,7 +189,7 @@ public final class Causes {
       if (found == null && !crossings.ask()) {
         throw NotYet.INSTANCE;
       }
-    } while (found == null && crossings.cross());
+    } while (found == null && (crossings.cross() || stretches.reconsider()));
   }
 
   private void expandRecords() {
@@ -239,7 +239,7 @@ public final class Causes {
     boolean crosses =
         CrossingRecord.isRead(visit.record.type) && (asItsReceive || cause == visit.record.cause);
     if (from != null && cause == from.id) {
-      if (stretches.stepBack(visit.stretch, from, crosses) == null) {
+      if (stretches.stepBack(visit.stretch, from, crosses, () -> {}) == null) {
         return;
       }
       // Nothing that lies before the first event can lead back to it.
@@ -259,9 +259,14 @@ public final class Causes {
         whole = false;
         endsInStream = true;
       } else if (walk.of(cause) != null || passage == null || passage.admitsAfterAsking(parent)) {
-        walk.addUnlessKnown(
-            parent, visit, stretches.stepBack(visit.stretch, parent, crosses), crossings);
+        reach(parent, visit, crosses);
       }
     }
+  }
+
+  private void reach(Vertex parent, Reached.Visit visit, boolean crosses) {
+    Runnable retry = () -> reach(parent, visit, crosses);
+    walk.addUnlessKnown(
+        parent, visit, stretches.stepBack(visit.stretch, parent, crosses, retry), crossings);
   }
 }

@@ -135,7 +135,7 @@ final class Passage {
   }
 
   /** One thread runs many strands, so only the links between its records tell them apart. */
-  private static boolean isThreads(Vertex record) {
+  static boolean isThreads(Vertex record) {
     return record.onStrand && record.type.role.nature() == Role.Nature.THREAD;
   }
 }

@@ -238,7 +238,8 @@ public final class Search {
       boolean forwardIsHere = forward.absorb();
       seeForward();
       followLinks();
-      if (result == null && !(crossHandOffs() || crossings.cross() || meetOnEntity())) {
+      if (result == null
+          && !(crossHandOffs() || crossings.cross() || meetOnEntity() || stretches.reconsider())) {
         if (!forwardIsHere) {
           throw NotYet.INSTANCE;
         }
@@ -285,7 +286,8 @@ public final class Search {
   }
 
   private void reachBack(Vertex record, Link link) {
-    ThreadStretches.State stretch = stretches.stepBack(link.from.stretch, record, link.crosses);
+    ThreadStretches.State stretch =
+        stretches.stepBack(link.from.stretch, record, link.crosses, () -> links.add(link));
     Reached.Visit visit = backward.addUnlessKnown(record, link.from, stretch, crossings);
     if (visit != null) {
       goOnFrom(visit);
@@ -331,7 +333,7 @@ public final class Search {
   }
 
   private void join(Meeting meeting) {
-    if (!stretches.allows(meeting.forward, meeting.backward)) {
+    if (!stretches.allows(meeting.forward, meeting.backward, () -> join(meeting))) {
       // The forward side keeps one way to each record, so the other must look for a better one.
       forwardIsSure = false;
       return;
@@ -449,8 +451,10 @@ public final class Search {
       if (unlinked != null) {
         return Order.unknown(unlinked);
       }
-      // With a loss, only the backward side can show that no exit follows the first event.
-      if ((crossings.mayJoinSides() || (!nothingLost && latestEntrance() != Long.MIN_VALUE))
+      // With a loss or a refused meeting, only the backward side can show that no exit follows the
+      // first event.
+      boolean forwardTells = nothingLost && forwardIsSure;
+      if ((crossings.mayJoinSides() || (!forwardTells && latestEntrance() != Long.MIN_VALUE))
           && crossings.guessBackward()) {
         return result;
       }

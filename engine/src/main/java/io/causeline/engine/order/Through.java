@@ -24,6 +24,8 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
   /** What else a search may pass on trust, since it may belong to a crossing. */
   public enum Also {
     NOTHING,
+    /** Threads, as far as they prove to be of {@link OwnRequests}. */
+    OWN_REQUESTS,
     THREADS,
     /** Streams too, but only along an element's causes. */
     THREADS_AND_ELEMENTS

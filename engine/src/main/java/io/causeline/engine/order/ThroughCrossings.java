@@ -28,8 +28,10 @@ final class ThroughCrossings {
     long skew = graph.skewSince(from.clock);
     long since = Persisted.of(graph, from).earliest(from) - skew;
     long until = to.clock + skew;
-    if (through == null || !graph.coverage.mayCross(since, until)) {
-      return search.apply(through);
+    if (through == null) {
+      return search.apply(null);
+    } else if (!graph.coverage.mayCross(since, until)) {
+      return withNoCrossing(graph, from, to, through, search);
     }
     Order byElements = search.apply(through.passing(Through.Also.THREADS_AND_ELEMENTS));
     if (byElements.answer() == Answer.NO
@@ -39,7 +41,10 @@ final class ThroughCrossings {
     }
     Order byThreads = search.apply(through.passing(Through.Also.THREADS));
     // A search that passes less may be spared the doubt.
-    Order strict = byThreads.answer() == Answer.UNKNOWN ? search.apply(through) : byThreads;
+    Order strict =
+        byThreads.answer() == Answer.UNKNOWN
+            ? withNoCrossing(graph, from, to, through, search)
+            : byThreads;
     if (strict.answer() != Answer.YES && byElements.doubt() == Doubt.UNDECIDED) {
       return byElements;
     } else if (strict.answer() != Answer.NO
@@ -62,6 +67,19 @@ final class ThroughCrossings {
     }
     // A search that passes all keeps one way to each record, and so can rule more guesses out.
     return search.apply(null).answer() == Answer.NO ? Order.NO : Order.unknown(Doubt.CROSSING);
+  }
+
+  private static Order withNoCrossing(
+      Graph graph,
+      Vertex from,
+      Vertex to,
+      Through through,
+      Function<@Nullable Through, Order> search) {
+    Order byActors = search.apply(through);
+    return byActors.answer() != Answer.YES
+            && (OwnRequests.mayHave(graph, to) || OwnRequests.mayHave(graph, from))
+        ? search.apply(through.passing(Through.Also.OWN_REQUESTS))
+        : byActors;
   }
 
   /** Whether a path goes along a stream that the clause does not name, and takes no crossing. */

@@ -29,7 +29,7 @@ record Vocabulary(
   static final String QUERIED_EVENT = "Queried";
   static final String KAFKA_RECORD = "(Kafka record)";
   static final String REQUEST = "(HTTP request)";
-  static final String RESPONSE = "(HTTP response)";
+  static final String RESPONSE = MessageType.RESPONSE;
 
   private static final String LAST_BUT_ONE_LONG = Long.toString(Long.MAX_VALUE - 1);
   private static final Vocabulary PLAIN =

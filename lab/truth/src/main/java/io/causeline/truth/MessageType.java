@@ -27,6 +27,9 @@ public record MessageType(
   /** Likewise for a crossing whose records may not show what was read, or what a read caused. */
   public static final String EXIT = "(exit)";
 
+  /** The name of the one crossing whose read begins no request. */
+  public static final String RESPONSE = "(HTTP response)";
+
   public boolean isExit() {
     return supertypes.contains(EXIT);
   }
