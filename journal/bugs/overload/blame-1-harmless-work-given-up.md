@@ -16,7 +16,7 @@ A small program then showed that such an array takes 50 MB before the lookout fi
 
 **Cost.** An input that finds under 30% of the heap free gives no warning.
 
-**Tests.** `DeadlyInputTest.twoThatAreMerelyKilledAtTheSameWorkCostNoGap` now has heavy work. The finds' scripts strike when they see warnings, and pass if no monitor gives one and all is reported or told.
+**Tests.** `DeadlyInputTest.twoThatAreMerelyKilledAtTheSameWorkCostNoGap` now has heavy work. The finds' scripts strike when they see warnings, or else at a fixed time.
 The clean stop and the two tellers have no test.
 
 **What is left** (blame-heavy, open). Harmless work that passes the threshold is still given up if two monitors are killed in it. Up to the kills, such a run is the same as one in which the work fills both heaps.

@@ -12,6 +12,6 @@
 
 **What went wrong.** The first check of a pair signed no bytes. The JDK's Ed25519 never verifies that, so a reader with such a key was refused. cellar-1b showed it.
 
-**Cost.** One signature whenever credentials are loaded.
+**Cost.** One signature whenever credentials are loaded. A monitor cannot restart until its folder is mended, and `status` warns of that.
 
 **Test.** `RenewedCredentialsTest`, and `lab/finds/run cellar-1`.

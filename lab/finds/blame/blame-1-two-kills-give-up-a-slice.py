@@ -26,8 +26,6 @@ rule no-order {
 }
 """
 
-warned = []
-
 
 def next_warning(run, fits, seconds):
     end = time.time() + seconds
@@ -43,7 +41,6 @@ def strike(run):
     first = next_warning(run, lambda it: it[1] == "slice", 3)
     if not first:
         return False
-    warned.append(first)
     run.signal(first[0], signal.SIGSTOP)
     second = next_warning(run, lambda it: it != first and it[1:] == first[1:], 4)
     if not second:
@@ -71,9 +68,14 @@ with Watched(MANIFESTS + RULES, "256m") as run:
         if strike(run):
             break
     else:
-        if warned:
-            give_up("no two monitors were met at one slice")
-        say("no monitor warned of any of these slices, so no kill could be held against one")
+        say("no two monitors warned of one slice, so two are killed in turn during the next")
+        run.told += 1
+        run.app.tell("manifests 200 1000 0")
+        orders += 1
+        run.do(f"order {orders}")
+        for monitor in 0, 1:
+            time.sleep(8 if CONTROL else 0.3 + 1.2 * monitor)
+            run.signal(monitor)
     run.watch(15)
     sent, lacking, _ = run.trivial()
     given_up = sum("checking twice" in gap["reason"] for gap in run.gaps())
@@ -86,4 +88,4 @@ print(
     f"{logged} monitors gave work up, and {given_up} gaps say so.",
     f"{orders - reported} of {orders} orders and {lacking} of {sent} overdrafts have no report",
 )
-sys.exit(1 if given_up or ((logged or not warned) and (lacking or reported < orders)) else 0)
+sys.exit(1 if given_up or (logged and (lacking or reported < orders)) else 0)

@@ -20,8 +20,6 @@ sys.dont_write_bytecode = True
 from blamed import MANIFESTS, Watched
 from pressed import CONTROL, give_up, say
 
-warned = set()
-
 
 def is_told(run):
     done = run.cli("trace", "--actor", "Dock/dock", check=False, timeout=120)
@@ -29,15 +27,15 @@ def is_told(run):
     return done.returncode == 0
 
 
-def restart_two_during_a_story(run):
+def restart_two_during_a_story(run, unwarned=()):
     with ThreadPoolExecutor() as pool:
-        story, busy = pool.submit(is_told, run), set()
+        story, busy = pool.submit(is_told, run), set(unwarned)
+        time.sleep(2 if unwarned else 0)
         while len(busy) < 2:
             if story.done():
                 return False
             time.sleep(0.01)
             busy = {monitor for monitor, kind, _ in run.warnings() if kind.endswith("ing")}
-            warned.update(busy)
         if CONTROL:
             story.result()
         for monitor in sorted(busy)[:2]:
@@ -55,9 +53,8 @@ with Watched(MANIFESTS, "256m") as run:
     if not is_told(run):
         give_up("the story failed with no fault")
     if not any(restart_two_during_a_story(run) for _ in range(5)):
-        if warned:
-            give_up("no two monitors warned of the story")
-        say("no monitor warned of the story, so no restart could be held against it")
+        say("no two monitors warned of the story, so the first two are stopped during the next")
+        restart_two_during_a_story(run, unwarned=(0, 1))
     run.watch(15)
     told = is_told(run)
     if run.deaths():

@@ -2,7 +2,7 @@
 """
 Renews the monitors' certificate, and kills the leader once status and the metrics look well.
 The other four must go on, with either certificate, and the fifth must return.
-Or else it must exit and name the cause, and return once it has a good renewal.
+Or else status must have named the cause, and it must exit with that, and return once it has a good renewal.
 The argument is p521 or ed25519 for a key of that kind, or old-key to copy cert.pem alone.
 CONTROL=1 copies a whole renewal with a P-256 key.
 """
@@ -22,7 +22,8 @@ case = "whole" if CONTROL else sys.argv[1]
 
 def has_refused(monitor):
     cause = "is not the key of" if case == "old-key" else "a monitor's key must be"
-    return rig.monitors[monitor].poll() and cause in rig.log_of(monitor)
+    was_told = cause in (status.get("warning") or "")
+    return was_told and rig.monitors[monitor].poll() and cause in rig.log_of(monitor)
 
 
 with OwnAuthority() as rig:

@@ -120,6 +120,7 @@ class MetricsTest {
 
     assertThat(scrape())
         .contains("causeline_reported_age_seconds{assumes=\"nothing\",rule=\"paid\"}")
+        .doesNotContain("causeline_reported_age_seconds{assumes=\"nothing\",rule=\"paid\"} +Inf")
         .contains("causeline_reported_age_seconds{assumes=\"something\",rule=\"paid\"} +Inf");
   }
 

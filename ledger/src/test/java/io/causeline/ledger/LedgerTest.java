@@ -390,6 +390,14 @@ class LedgerTest {
     assertThat(replaced.without(replaced.leaving().keySet()).members())
         .hasSize(40)
         .doesNotContain(TestCluster.member(7, 0));
+
+    for (int i = 0; i < 5; i++) {
+      members = members.admit(TestCluster.member(40 + i, 0), "m" + i);
+    }
+    Membership crowded = members;
+    assertThat(crowded.members()).hasSize(45);
+    assertThatThrownBy(() -> crowded.admit(TestCluster.member(45, 0), "m5"))
+        .hasMessageContaining("yet to leave");
   }
 
   private void store(Gap... gaps) throws Exception {

@@ -101,7 +101,7 @@ final class RunningStages implements AutoCloseable {
       reserveForBursts(stages, machine);
 
       this.stages = stages;
-      statusPage = new StatusPage(stages, network);
+      statusPage = new StatusPage(stages, network, tls);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;

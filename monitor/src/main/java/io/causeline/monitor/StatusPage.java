@@ -6,6 +6,7 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.CopyCounts;
@@ -44,8 +45,10 @@ final class StatusPage {
   private final Peers peers;
   private final Stages stages;
   private final PeerNetwork network;
+  private final @Nullable RenewedCredentials credentials;
 
-  StatusPage(Stages stages, PeerNetwork network) {
+  StatusPage(Stages stages, PeerNetwork network, @Nullable RenewedCredentials credentials) {
+    this.credentials = credentials;
     this.stages = stages;
     this.network = network;
     around = stages.around;
@@ -105,6 +108,7 @@ final class StatusPage {
     return Stream.of(
             stages.rulebook.problem(),
             view.health().warning(),
+            credentials == null ? null : credentials.warning(),
             idlers(view),
             view.mayLackNodes()
                 ? "the restored list of nodes may lack some, so verdicts across calls, topics and"

@@ -103,6 +103,15 @@ public final class RenewedCredentials {
         .orElseThrow();
   }
 
+  /** What {@code status} says while the folder's files are not those in use, or null. */
+  public synchronized @Nullable String warning() {
+    current();
+    return refusal == null
+        ? null
+        : "this monitor keeps its earlier credentials, so mend its folder before a restart: "
+            + refusal;
+  }
+
   private synchronized Credentials current() {
     List<Long> times = modificationTimes(folder);
     // A file's owner can change, or its certificate become valid, with no new time of change.
@@ -117,10 +126,10 @@ public final class RenewedCredentials {
         loaded = renewed;
         refusal = null;
       } catch (IOException | GeneralSecurityException e) {
-        if (!e.toString().equals(refusal)) {
+        if (!String.valueOf(e.getMessage()).equals(refusal)) {
           LOG.warn("the earlier credentials stay in use: {}", e.getMessage());
         }
-        refusal = e.toString();
+        refusal = String.valueOf(e.getMessage());
       }
       triedAt = System.nanoTime();
     }
