@@ -6,4 +6,4 @@
 
 **Cause.** Read from the code. Linking within its budget can take a quarter of the free heap, of which garbage is no part. `Runaways.stops` counts each warning that stands, whatever became of its process. [The design](../../decisions/runaway-work.md) accepted this for two kills.
 
-**State.** [Narrowed](blame-1-harmless-work-given-up.md), and still listed as open: the script now meets no two warnings, and so shows neither the bug nor a fix.
+**State.** [Fixed](blame-1-harmless-work-given-up.md) for this work, of which no monitor now warns. Heavier work is blame-heavy.

@@ -106,6 +106,7 @@ class RingTest {
   }
 
   /** Gives the number of frames below it. */
+  @SuppressWarnings("InfiniteRecursion") // It ends when the stack overflows.
   private static int runAtTheStacksEnd(Runnable action) {
     int below = 0;
     try {

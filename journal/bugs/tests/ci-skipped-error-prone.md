@@ -1,0 +1,9 @@
+# CI did not run Error Prone on most modules
+
+**Found by** a build by hand, which refused a test that CI had just compiled.
+
+**Cause.** `.ci/run` first ran `./causeline --version`, whose quick build leaves the linters out. `mvn verify` then found those classes up to date, and never called the compiler.
+
+**Fix.** CI compiles with the linters first.
+
+**Test.** None. `RingTest` at 88ee6f9e fails that first step.
