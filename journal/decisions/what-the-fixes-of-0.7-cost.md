@@ -37,3 +37,13 @@ The host held back the processors for 256 s during the second run of b88baaf8. T
 | An ask | 1,983, 1,406, 986 | 625, 1,273, 1,480 | 1,165, 1,173 |
 
 Two runs with no agent differed by up to 203 ns, so only the bytes are exact. A callback may have become dearer, and needs more runs.
+
+The same ran again once tasks were known by identity, and queues and loops were followed:
+
+| Nanoseconds added to | 84ec952b | 88ee6f9e | Bytes allocated, before and after |
+|---|---|---|---|
+| A message | 139, 292, 205 | 120; two outputs were cut off | 96, 96 |
+| A callback | 112, 90, 81 | 159, 121, 131 | 193, 193 |
+| An ask | 987, 951, 1,471 | 1,660, 910, 1,041 | 1,165 to 1,189, 1,181 |
+
+A callback was dearer in five of the six pairs, here by about 40 ns.

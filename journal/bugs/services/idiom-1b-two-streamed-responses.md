@@ -6,4 +6,7 @@
 
 **Cause.** Read from the code. That fix puts the connection's whole interpreter after the route, and not only the one body.
 
+**Why that fix stays.** Undoing it gives false reports within a single correct request. This needs a race between two requests, and routes that answered later always had it.
+A body cannot be ordered by itself while [the contract](../../../docs/semantics.md) makes an interpreter one actor.
+
 **State.** Open. `lab/finds/run idiom-1b` shows it.

@@ -6,4 +6,8 @@
 
 **Cause.** Read from the code. The stage gives that element out by `emit`, for which `StreamStage.leaveWith` notes unknown causes. `push` now writes those over the ones that the group had kept.
 
-**State.** Open. `lab/finds/run idiom-4` shows it.
+**Fix.** A stage that makes groups takes nothing in hand for an `emit`, so the group's own causes count.
+
+**Cost.** None was measured.
+
+**Test.** The scene `element-lastIsPending-slowSink` of `OrderIT`, and `lab/finds/run idiom-4`.

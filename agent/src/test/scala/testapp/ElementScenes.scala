@@ -81,6 +81,7 @@ final class ElementScenes(shared: Shared) {
     "largeGroup" -> flow.grouped(19).map(_.flatten),
     "groupedWithin" -> flow.groupedWithin(3, 5.millis).map(_.flatten),
     "groupedWeighted" -> flow.groupedWeightedWithin(5, patience)(_ => 2L).map(_.flatten),
+    "lastIsPending" -> flow.take(5).groupedWeightedWithin(5, patience)(_ => 2L).map(_.flatten),
     "batch" -> flow.batch(4, identity)(_ ++ _),
     "conflate" -> flow.conflate(_ ++ _),
     "groupBy" -> flow.groupBy(4, number(_) % 4).map(identity).mergeSubstreams,

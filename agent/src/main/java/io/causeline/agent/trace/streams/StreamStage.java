@@ -157,7 +157,8 @@ public final class StreamStage {
 
   /** Notes that this now does so. */
   public void resume(StreamPart later) {
-    take(StreamActor.takeFrom(later));
+    ElementCauses left = StreamActor.takeFrom(later);
+    take(group == null ? left : null);
   }
 
   /** Notes that it goes on with the latest element that it has taken. */
