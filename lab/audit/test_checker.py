@@ -214,6 +214,15 @@ class CheckerTest(unittest.TestCase):
             self.versions["g1"] = {"gap": gap(**miss)}
             self.expect("checked-through-is-true")
 
+    def test_a_listed_key_covers_a_report_only_if_all_its_values_agree(self) -> None:
+        late = report(triggerTime=at(5), settledAt=at(15), bindings={"s": 1, "t": 2})
+        self.versions["r1"] = {"report": late}
+        for key in ({"s": "1"}, {"t": "2", "s": "1"}):
+            self.versions["g1"] = {"gap": gap(keys=[{"s": 3}, key])}
+            self.expect()
+        self.versions["g1"] = {"gap": gap(keys=[{"t": 1}, {"s": 1, "t": 3}, {"t": 1, "s": 2}])}
+        self.expect("checked-through-is-true")
+
     def test_late_report(self) -> None:
         self.versions["r1"] = {"report": report(triggerTime=at(9), settledAt=at(9))}
         self.expect("reports-are-prompt", "checked-through-is-true")

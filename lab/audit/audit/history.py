@@ -36,6 +36,10 @@ class Coverage:
         self.seen = sighting.got
         self.start = unix(self.gap["from"])
         self.end = unix(self.gap["to"]) if self.gap.get("to") else math.inf
+        self.keys: dict[tuple[str, ...], set[tuple[str, ...]]] = defaultdict(set)
+        """The listed values, by their variables. A flood's gap lists thousands."""
+        for key in self.gap.get("keys") or [{}]:
+            self.keys[tuple(key)].add(tuple(map(str, key.values())))
 
     def names(self, report: Json, trigger_time: float) -> bool:
         return (
@@ -44,8 +48,8 @@ class Coverage:
             and not self.gap.get("beforeJoining")  # A report's node had joined.
             and (not self.gap.get("nodes") or report["triggerNode"] in self.gap["nodes"])
             and any(
-                all(str(report["bindings"].get(name)) == str(value) for name, value in key.items())
-                for key in self.gap.get("keys") or [{}]
+                tuple(str(report["bindings"].get(name)) for name in variables) in values
+                for variables, values in self.keys.items()
             )
         )
 

@@ -10,7 +10,10 @@ import re
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import islice
+from multiprocessing import get_context
 from pathlib import Path
 from urllib.parse import quote
 
@@ -44,6 +47,7 @@ class Recorder:
         self.cursors = dict.fromkeys(monitors, 0)
         self.rules_text = ""
         self.origin = time.monotonic()
+        self.sweep_apart = partial(record_sweeps, path, credentials, timeout, self.origin)
         self.write({"op": "header", "format": FORMAT, "monitors": monitors, "wall": time.time()})
 
     def start(self) -> None:
@@ -61,16 +65,23 @@ class Recorder:
         self.stopping.set()
         for thread in self.threads:
             thread.join()
-        with ThreadPoolExecutor(len(self.monitors) * len(SWEEPS)) as pool:
-            sweeps = [
-                pool.submit(self.sweep, self.connect(monitor), op, path)
-                for monitor in self.monitors
-                for op, path in SWEEPS.items()
-            ]
-        for sweep in sweeps:
-            sweep.result()
+        # A process for each monitor, since one interpreter would take half an hour over a flood.
+        with ProcessPoolExecutor(len(self.monitors), get_context("spawn")) as pool:
+            for part in pool.map(self.sweep_apart, self.monitors):
+                self.take_in(part)
         self.write({"op": "end", "got": self.now()})
         self.file.close()
+
+    def take_in(self, part: Path) -> None:
+        """Moves another record's calls and new versions into this one."""
+        with part.open() as lines:
+            for line in map(json.loads, islice(lines, 1, None)):
+                if line["op"] != "version":
+                    self.write(line)
+                elif line["version"] not in self.versions:
+                    self.versions.add(line["version"])
+                    self.write(line)
+        part.unlink()
 
     def repeat(self, pause: float, action: Callable[[Client], None], monitor: str) -> None:
         def loop() -> None:
@@ -177,3 +188,16 @@ class Recorder:
 
     def now(self) -> float:
         return round(time.monotonic() - self.origin, 6)
+
+
+def record_sweeps(
+    beside: Path, credentials: Path | None, timeout: float, origin: float, monitor: str
+) -> Path:
+    """Reads all that one monitor holds into a record of its own."""
+    part = beside.with_name(f"{beside.name}.{monitor}")
+    recorder = Recorder(part, [monitor], credentials, timeout, apply_every=0)
+    recorder.origin = origin
+    with recorder.file:
+        for op, path in SWEEPS.items():
+            recorder.sweep(recorder.connect(monitor), op, path)
+    return part
