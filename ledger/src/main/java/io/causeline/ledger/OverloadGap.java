@@ -31,7 +31,8 @@ public record OverloadGap(
   /** While it is open, the time that readers are told is this far behind the ledger's. */
   static final long TOLD_BEHIND_MICROS = 4_500_000;
 
-  private static final long CAUGHT_UP_MICROS = 3_000_000;
+  /** Checking that is less behind than this has caught up. */
+  public static final long CAUGHT_UP_MICROS = 3_000_000;
 
   /** Waiting for a silent node does not put checking this far behind. */
   private static final long FAR_BEHIND_MICROS = 7_300_000;

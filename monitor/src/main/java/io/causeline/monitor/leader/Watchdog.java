@@ -9,6 +9,7 @@ import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.OverloadGap;
 import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
@@ -81,7 +82,7 @@ public final class Watchdog {
             && (gapIsOpen || sinceOutage >= Timing.OVERDUE);
     boolean opens =
         view.isUnderOpenGap()
-            ? isWorthNarrowing(view.promisedThrough() - openedAfter, now)
+            ? isWorthNarrowing(view, now)
             : now - view.toldThrough() >= overload.lagMax();
     if (opens && opening.isDone()) {
       open(view, rules, now);
@@ -95,9 +96,13 @@ public final class Watchdog {
     }
   }
 
-  /** The slower checking is, the longer a gap would otherwise cover what has been checked. */
-  private boolean isWorthNarrowing(long checkedSince, long now) {
-    return checkedSince
+  private boolean isWorthNarrowing(View view, long now) {
+    // Once checking has caught up the gap soon closes, and a new one would begin in healthy time.
+    if (now - view.overallCheckedThrough() < OverloadGap.CAUGHT_UP_MICROS) {
+      return false;
+    }
+    // The slower checking is, the longer a gap would otherwise cover what has been checked.
+    return view.promisedThrough() - openedAfter
         >= (now - openedAt < NARROWED_BY_MICROS ? NARROWED_BY_MICROS : AHEAD_MICROS);
   }
 
