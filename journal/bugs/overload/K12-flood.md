@@ -27,3 +27,20 @@ We had expected the ledger to be the whole cause. With only the first four chang
 Even so one monitor fell 7.6 s behind, and the other rules lay under gaps for the first 17 s, though none did later. No core was idle, and judging had a fifth of them. What took its time after the rule had given way was not profiled.
 
 The scenario's recorder cannot follow so many reports, so that run was stopped during late checking.
+
+## The profile
+
+We expected the rule's gaps, with their thousands of keys, to be what still costs time after it has given way. They are not. These are shares of five monitors' processor time in the load's first 13 s, by async-profiler:
+
+| Where | Share |
+|---|---|
+| The two compilers | 33% |
+| Judging all 21 rules | 25% |
+| Of that, making or refusing reports | 5% |
+| Storing reports | 4% |
+| Storing gaps | 1% |
+| Linking | 6% |
+| The HTTP API, for the audit's own reads | 6% |
+
+The leader's gap for all rules opens once `checkedThrough` is 5 to 7.5 s old. With no flood at all, the same cold start took it to 5.4 s in `no-majority`.
+So cheaper gaps would not close this, and nothing was changed. It needs quicker cold monitors.

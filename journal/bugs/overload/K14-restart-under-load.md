@@ -15,3 +15,15 @@ once checking began. Judging had about an eighth. We found no time in which the 
 **Not tried.** After a skip, checking runs at the compilers' low priority for 10 s. That may prolong the skipping on cold monitors, but it also keeps heartbeats on time.
 
 **Test.** `lab/finds/run K14-all-killed`, which is expected to fail.
+
+## A second attempt, for 0.7.0
+
+Each row is one run of `all-killed` on 8 cores, with seconds counted from the start of the JVMs. The limit is 10 s.
+
+| Monitors | The outage's gaps end | The last skip ends | Skips |
+|---|---|---|---|
+| As they are, at d50e0511 | 14.1 | 18.0 | 2 |
+| With a class-data archive of 80 MB, from a short run under load | 11.0 | 14.8 | 2 |
+
+Every violation was reported in each. The cores were under 5% idle from the ledger's election until the last skip. After the first skip, cold monitors judge more slowly than the load comes for about 5 s,
+and the compilers have a third of their time. So a quicker start alone does not pass, and the archive was not kept: it fits only one JDK and one path, and a wiped disk lacks it.

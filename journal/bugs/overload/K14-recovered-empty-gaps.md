@@ -1,10 +1,10 @@
 # K14-recovered: an overload's gap left empty parts in healthy time
 
-**Found by** the audit's `recovered`, which had not run since the [open gap](../../decisions/open-gap-under-overload.md) was made.
+**Found by** the audit's `recovered`, which had not run on 0.6.0.
 
 **How it showed.** An outage ended at second 59.6, and at 70 the monitors were 0.3 s behind. Yet gaps of all rules were stored for 70.5, 71.5 and 72.5 s, each with no length. The second outage gave the same.
 
-**Cause.** The open gap stays for 8 s after checking was far behind. The leader went on narrowing it meanwhile, every 3 s, and each narrowing stores new parts that later close at their own start.
+**Cause.** The [open gap](../../decisions/open-gap-under-overload.md) stays for 8 s after checking was far behind. The leader went on narrowing it meanwhile, every 3 s, and each narrowing stores new parts that later close at their own start.
 
 **Fix.** The leader does not narrow the gap while checking is under 3 s behind. It then closes soon, or is narrowed as soon as checking falls behind again.
 
