@@ -54,7 +54,7 @@ Before it comes to that, a burst gets the time and the disk of work that can wai
 
 | While `checkedThrough` is | Then |
 |---|---|
-| Over 2 s old | Slices of over 200,000 records wait up to 40 s to be archived. If all three of a slice's holders die meanwhile, no archive has it |
+| Over 2 s old | Spare copies of slices of over 200,000 records wait up to 40 s to be archived |
 | Over 3 s old | Large checkpoints wait 3 to 20 s longer, by the size of the state. A backup fetches 24 MB of them a second |
 | Any age | The JVM's optimising compiler runs at nice 15. That needs `renice` on the `PATH` |
 

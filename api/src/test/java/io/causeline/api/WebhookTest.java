@@ -225,6 +225,19 @@ class WebhookTest {
         .containsEntry(receiver("").cursor(), monitor.ledger().view().sequence());
   }
 
+  /** The open find noted-2. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aReportThatIsRefusedOnlyForAWhileArrives() {
+    status = body -> body.contains(Samples.id(92_000)) ? 400 : 204;
+    monitor.store(Samples.reports(92_000, 1, "refused"));
+    run(120);
+    status = body -> 204;
+    run(2_000);
+
+    assertThat(ids()).contains(Samples.id(92_000));
+  }
+
   /** The open find K9-hundred. */
   @Test
   @EnabledIfSystemProperty(named = "open", matches = "true")

@@ -89,6 +89,7 @@ public final class Monitor implements AutoCloseable {
 
   private void open() throws IOException {
     if (!Files.exists(config.dir().resolve("ledger"))) {
+      Mounts.OF_THIS_MACHINE.requireMounted(config.dir());
       // Even a folder takes room. A ledger that is there first gives up its spare file.
       DiskRoom.awaitRoomToStart(config.dir());
     }

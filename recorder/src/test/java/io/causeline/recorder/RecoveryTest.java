@@ -177,7 +177,8 @@ class RecoveryTest {
   }
 
   private Path first() {
-    return folder.resolve("node-1-" + Long.toHexString(cluster.id) + ".spool");
+    String[] names = folder.toFile().list((unused, name) -> name.matches("node-1-.*\\.spool"));
+    return folder.resolve(names == null || names.length == 0 ? "none" : names[0]);
   }
 
   private long sizeOfFirst() {

@@ -210,7 +210,7 @@ public final class OldSlices {
       return false;
     }
     sendToBackups();
-    if (mayWait()) {
+    if (sparesMayWait() && !unstored.bringOwnForward()) {
       return false;
     }
     Map.Entry<Ticket, Asked> question;
@@ -228,7 +228,7 @@ public final class OldSlices {
       // Slices that find no room wait for it, as far as the queue holds them.
       for (boolean writes = true; open.room.make(now) && writes && slices > 0; slices--) {
         sendToBackups();
-        if (question == null && mayWait()) {
+        if (question == null && sparesMayWait() && !unstored.bringOwnForward()) {
           opened = open;
           return false;
         }
@@ -259,9 +259,10 @@ public final class OldSlices {
 
   /**
    * In a burst that makes checking late, the processor and the disk are left to that. No search
-   * needs these slices yet, and the log has their pieces. Counting copies waits with them.
+   * needs these slices yet, and the log has their pieces. Counting copies waits with them. The
+   * owner's copy never waits, or restarts alone could lose a slice.
    */
-  private synchronized boolean mayWait() {
+  private synchronized boolean sparesMayWait() {
     Situation known = situation;
     Queued oldest = unstored.peek();
     return config.skipsWhenLate

@@ -5,6 +5,7 @@ import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Holdings;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,19 @@ final class SliceQueue {
     Queued next = slices.poll();
     heapBytes -= next == null ? 0 : next.slice.heapBytes();
     return next;
+  }
+
+  /** Puts the oldest slice that is no spare copy first, and returns whether there is one. */
+  synchronized boolean bringOwnForward() {
+    for (Iterator<Queued> all = slices.iterator(); all.hasNext(); ) {
+      Queued next = all.next();
+      if (!next.slice.head().spare()) {
+        all.remove();
+        slices.addFirst(next);
+        return true;
+      }
+    }
+    return false;
   }
 
   synchronized @Nullable Queued peek() {

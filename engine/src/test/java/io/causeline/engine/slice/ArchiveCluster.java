@@ -39,6 +39,7 @@ final class ArchiveCluster implements Owners {
   final Map<String, Monitor> running = new TreeMap<>();
   final Set<String> members = new HashSet<>();
   long present = FIRST;
+  long lagMicros;
 
   /** The nodes of which new slices lack a piece. */
   IntList lacking = IntList.of();
@@ -168,7 +169,7 @@ final class ArchiveCluster implements Owners {
             ForgottenNodes.NONE,
             List.of(),
             RuleEdition.NONE,
-            List.of(now),
+            List.of(now - lagMicros),
             0,
             OpenSince.UNKNOWN,
             Map.of(),

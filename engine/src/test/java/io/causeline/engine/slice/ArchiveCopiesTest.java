@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,6 +181,25 @@ class ArchiveCopiesTest {
     cluster.pass(1);
 
     assertThat(cluster.copies(FIRST - 1, FIRST - 1)).containsExactly(1);
+  }
+
+  @Test
+  void aSliceOfABurstOutlivesARestartOfAllItsHolders() {
+    var cluster = new ArchiveCluster(3, 3, ROOMY);
+    cluster.config.skipsWhenLate = true;
+    cluster.config.recordsOfABurst = 0;
+    cluster.lagMicros = 5_000_000;
+    cluster.pass(1);
+    var own = new Stored.Head(FIRST, FIRST, 0, IntList.of(), false);
+    var keys = SliceKeys.of(new long[] {FIRST}, 1);
+    cluster.get(0).old.store(new Unstored(own, new long[0], new byte[0], keys), List.of());
+    cluster.pass(1);
+    assertThat(cluster.get(1).disk.bytes()).as("spare copies wait").isZero();
+
+    IntStream.range(0, 3).forEach(number -> cluster.start(number, cluster.get(number).disk));
+    cluster.pass(1);
+
+    assertThat(cluster.copies(FIRST, FIRST)).doesNotContain(0);
   }
 
   @Test

@@ -75,8 +75,9 @@ public final class SpoolFile {
     return Files.createDirectories(folder, privateTo(folder, "rwx------"));
   }
 
+  /** After a rollback of the monitors, two nodes can have one id. */
   static String nameOf(Identity node) {
-    return PREFIX + node.node() + "-" + Long.toHexString(node.cluster()) + ".spool";
+    return PREFIX + node.node() + "-" + Long.toHexString(node.token()) + ".spool";
   }
 
   static SpoolFile create(Path folder, Label label) throws IOException {

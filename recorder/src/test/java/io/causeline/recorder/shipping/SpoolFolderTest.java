@@ -54,6 +54,20 @@ class SpoolFolderTest {
     folder.end(true);
   }
 
+  @Test
+  void aNodeWithADeadOnesIdHasAFileOfItsOwn(@TempDir Path path) throws IOException {
+    SpoolFolder folder = new SpoolFolder(path);
+    folder.begin(new Identity("dock", 4, NODE.cluster(), NODE.node(), 0), Place.NONE, clock);
+    folder.end(false);
+
+    folder.begin(NODE, Place.NONE, clock);
+    keepOneMore(folder);
+    folder.end(false);
+
+    assertHasFirstBatch(path);
+    assertThat(path.toFile().list()).hasSize(2);
+  }
+
   private void keepOneMore(SpoolFolder folder) {
     batches.add(writer.finish((batches.next() + 1) * Encoder.SLICE_MICROS - 1, 1, 1, false));
     folder.keep(batches, -1, false);
