@@ -54,6 +54,7 @@ class RecoveryTest {
 
   @Test
   void aNeighbourSendsOnWhatAKilledJvmLeftAndOnlyOnceItIsDead() throws Exception {
+    cluster.aheadMicros = 86_400_000_000L; // So that no time from the wall clock would pass.
     monitor.fault = Fault.ISOLATED;
     String java = ProcessHandle.current().info().command().orElseThrow();
     String classes = System.getProperty("java.class.path");

@@ -61,6 +61,7 @@ class ShipperTest {
 
   @Test
   void shipsAKilledJvmsLastRecordsAndThenLeavesNothing() throws Exception {
+    cluster.aheadMicros = 86_400_000_000L; // So that no time from the wall clock would pass.
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command = new ProcessBuilder(java, "-cp", CLASSES, Victim.class.getName(), options);
     // A process that inherited this would not start, since it has its own collector.
@@ -148,6 +149,7 @@ class ShipperTest {
 
   @Test
   void aKilledProcessIsReplacedByOneThatEndsItsNode() {
+    cluster.aheadMicros = 86_400_000_000L; // So that no time from the wall clock would pass.
     Recorder recorder = connected(options, CLASSES);
     recorder.watchesPeers();
     recorder.unmonitoredPeer("old:2552", true);
@@ -182,6 +184,7 @@ class ShipperTest {
   /** A neighbour may end the old node at any moment, so its gap need not reach the new one. */
   @Test
   void aNewProcessDeclaresAllSinceTheLastOnesConfirmedBatches() {
+    cluster.aheadMicros = 86_400_000_000L; // So that no time from the wall clock would pass.
     Recorder recorder = connected(options, CLASSES);
     long joinedAt = cluster.now();
     Await.until("many batches", () -> cluster.batchesOf(1).size() > 30);

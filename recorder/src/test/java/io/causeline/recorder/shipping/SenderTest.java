@@ -242,6 +242,7 @@ class SenderTest {
 
   @Test
   void aClockThatIsAnHourOffIsMeasuredAway() throws IOException {
+    cluster.aheadMicros = 86_400_000_000L; // So that no time from the wall clock would pass.
     Recorder recorder = started(config().withClockSkew(-3_600_000_000L));
     long before = cluster.now();
     steps(recorder, 1);
