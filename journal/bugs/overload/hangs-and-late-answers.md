@@ -11,4 +11,6 @@
 | turn-2 | A starved monitor is slow to return | Open. The script failed once, at a load of over three threads for each core. One monitor logged its first line some 25 s after its start, and the two took 38 and 33 s more to rejoin the ledger. Both did, so this run had no hang. Why rejoining takes so long was not traced |
 | noted-54 | One clock error holds `checkedThrough` back | No broken promise, by the code. The margin is at most 1 s, which `Timing` allows for. A trigger that looks back over that moment waits as long, so a smaller margin would vouch for it too soon |
 | noted-51, noted-53 | A muted group delays an alert, and a story pauses under overload | The manual promises just that |
-| noted-49, noted-50, noted-52 | Late answers on starved machines, in an upgrade, and to a reader in a flood | Not tried. They need a faster system, or a majority that can write |
+| noted-49 | Late answers on starved machines | Open. Five monitors that ran for a twentieth of 40 s had a `checkedThrough` that was 43 s old, against 1 s. Even a gap needs a majority that runs. No fix was tried |
+| noted-50 | Late answers in an upgrade | Open. With two monitors upgraded and the third stopped for 15 s, it was 17 s old, against 0 s within one release. Monitors of two formats would have to work together. No fix was tried |
+| noted-52 | A reader of `changes` falls behind in a flood | Not tried. The manual says to use `stream`, which proves only its first page current |
