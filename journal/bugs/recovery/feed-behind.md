@@ -9,6 +9,10 @@
 **Fix.** The ledger notes the positions that an outage or a recovery leaps over, in `SkippedPositions`. A reader who gives one of them, and no lineage, starts from the beginning. Only entries of format 9 note them.
 To look for an item at the position would not do: items move and are deleted.
 
-**Cost.** Up to 16 ranges in the ledger's head. Older ones are joined, so a reader with no lineage who has missed 16 outages reads all again, as does one whose position was lost in a recovery.
+**Cost.** Up to 16 ranges in the ledger's head. A reader with no lineage whose position was lost in a recovery reads all again.
 
-**Tests.** `FeedTest.norDoesOneThatAnOutageHasPassedOver`, seen failing, and `lab/finds/run feed-behind`.
+**A wrong first form (thaw-1).** It joined the oldest ranges, on the guess that reading again is always safe. But real items lay between them, so a reader whose page ended there started again for ever. The oldest range is now forgotten.
+
+**What remains (feed-behind-late).** Such a reader still skips those reports if it first asks after 16 more outages. To keep all ranges, they would have to move from the head to the database. That was not built.
+
+**Tests.** `FeedTest.norDoesOneThatAnOutageHasPassedOverWhileAnOwnOneAlwaysHolds`, seen failing, and `lab/finds/run feed-behind`.

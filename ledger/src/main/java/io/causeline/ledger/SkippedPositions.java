@@ -11,7 +11,7 @@ import java.util.List;
 public record SkippedPositions(List<Leap> leaps) {
   public static final SkippedPositions NONE = new SkippedPositions(List.of());
 
-  /** Beyond this the oldest two are joined, with the positions between them. */
+  /** Beyond this the oldest is forgotten, since the list is written with every entry. */
   public static final int KEPT = 16;
 
   /** Neither end is skipped. */
@@ -27,8 +27,7 @@ public record SkippedPositions(List<Leap> leaps) {
       all.add(new Leap(from, to));
     }
     if (all.size() > KEPT) {
-      Leap oldest = all.remove(0);
-      all.set(0, new Leap(oldest.from, all.get(0).to));
+      all.remove(0);
     }
     return new SkippedPositions(List.copyOf(all));
   }
