@@ -14,6 +14,9 @@ Two records are of one request if their lineages meet at or after a crossing's r
 On a polling thread all records share a lineage. There the callbacks of earlier records are passed, since only a future that the application has chained leads on from them.
 The thread's own wait for an earlier record is not passed: it precedes every later record by accident.
 
+At first only a request that holds one of the two events was passed. [idiom-3](../bugs/services/idiom-3-streamed-after-an-ask.md) showed that to be too narrow: a route often has actors do both.
+So a request that causes either event counts too. Another key's request causes neither. Causes are not sought behind a crossing, or behind a stream's step that hides them.
+
 A thread that never read a crossing is left as the contract has it: only the two events' own strands are passed.
 
 **Limits.** A lineage is followed for 4,096 records, and on one strand for 32 records once it spans 10 s. If it is cut on a thread on which the other has run too, the answer is unknown.

@@ -4,6 +4,10 @@
 
 **How it showed.** A route asked for a payment, and then answered with a stream whose stage released. `through Payment` gave 10 false reports of 10, before and after [dialect-6's fix](dialect-6-streamed-answer.md). A route that waited with `Await` showed the same.
 
-**Cause.** Not traced. As in [dialect-8](dialect-8-mapped-ask.md), a strand of the request that holds neither event lies between the two.
+**Cause.** The Release is sent by the connection's actor, so neither event is the request's. The fix of [dialect-8](dialect-8-mapped-ask.md) passed only a request that holds one of them. A route that tells an actor to release had the same fault.
 
-**State.** Open. `lab/finds/run idiom-3` shows it.
+**Fix.** A request that causes either event by way of actors is its own too. `CausingThreads` finds those, and the verifier has the same rule. See [the decision](../../decisions/through-and-own-requests.md).
+
+**Cost.** After a search has refused a request's record, both events' causes are fetched back to that request's beginning.
+
+**Test.** `OwnRequestsTest`, with a request that causes neither event and must order nothing. `lab/finds/run idiom-3` gave 10 false reports and 10 misses with the first fix alone.

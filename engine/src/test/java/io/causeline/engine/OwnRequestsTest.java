@@ -73,6 +73,40 @@ class OwnRequestsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aRequestThatAsksForTheAckLeadsOnToItsStreamedResponse(boolean caller) throws RuleException {
+    begin(caller);
+    call();
+    Strand connection = scene.east.streamStep();
+    Strand request = request();
+    Sent ack = scene.east.start("Payment", 7).receives(request.sends("pay")).sends(new Ack(7));
+    connection.takes(mapped(request, ack)).takes(scene.fromOutside("demand")).sends(new Release(7));
+    assertVerdicts("H?H");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestLeadsOnToTheActorThatReleasesForIt(boolean caller) throws RuleException {
+    begin(caller);
+    scene.east.start("Dock", 1).receives(mapped(request(), ack())).sends(new Release(7));
+    assertVerdicts("HHH");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestThatCausesNeitherEventOrdersNothing(boolean caller) throws RuleException {
+    begin(caller);
+    Sent go = request().sends("go");
+    scene
+        .east
+        .start("Dock", 1)
+        .receives(mapped(request(), ack()))
+        .receives(go)
+        .sends(new Release(7));
+    assertVerdicts("VVV");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anotherRequestOrdersNothing(boolean caller) throws RuleException {
     begin(caller);
     Strand request = request();

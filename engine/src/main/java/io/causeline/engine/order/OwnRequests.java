@@ -4,32 +4,79 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.wire.RecordKind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Which records are of the two events' own requests, which a {@code through} passes as it does
  * their own actors. A request is what a thread does after it has read a crossing, with all the
- * continuations that this sets up.
+ * continuations that this sets up. It is an event's own if it holds or causes that event.
  */
 final class OwnRequests {
+  private record Refused(long from, long to) {}
+
   private OwnRequests() {}
 
-  /** Whether an event may be a request's. It throws while it waits. */
-  static boolean mayHave(Graph graph, Vertex event) {
-    return Passage.isThreads(event)
-        && graph.coverage.mayHaveReadBy(event.clock)
-        && Lineage.of(graph, event).hasReadFrom(0) != Answer.NO;
+  /** The threads' records that searches between two events have not passed, by id. */
+  static Map<Long, Vertex> refused(Graph graph, Vertex from, Vertex to) {
+    return graph.resume(new Refused(from.id, to.id), LinkedHashMap::new);
   }
 
-  /** It asks no question. */
-  static boolean mayInclude(Vertex record, Vertex event) {
-    return Passage.isThreads(event) && record.node() == event.node();
+  /** Whether one of those may be of an own request. It throws while it waits. */
+  static boolean mayBeRefused(Graph graph, Vertex from, Vertex to) {
+    boolean waits = false;
+    for (Vertex record : refused(graph, from, to).values()) {
+      try {
+        if (include(graph, record, from, to) != Answer.NO) {
+          return true;
+        }
+      } catch (NotYet waiting) {
+        // The others ask their questions in the same round.
+        waits = true;
+      }
+    }
+    if (waits) {
+      throw NotYet.INSTANCE;
+    }
+    return false;
   }
 
-  /** Whether a record is of that event's request. It throws while it waits. */
-  static Answer include(Graph graph, Vertex record, Vertex event) {
-    if (!mayInclude(record, event) || !mayHave(graph, event)) {
+  /** Whether a thread's record is of either event's request. It throws while it waits. */
+  static Answer include(Graph graph, Vertex record, Vertex from, Vertex to) {
+    Lineage lineage = Lineage.of(graph, record);
+    if (!graph.coverage.mayHaveReadBy(record.clock) || lineage.hasReadFrom(0) == Answer.NO) {
       return Answer.NO;
     }
+    long since = beginningOf(lineage);
+    Answer own = Answer.NO;
+    for (Vertex event : List.of(to, from)) {
+      CausingThreads causes = new CausingThreads(graph, event, since);
+      own = causes.whole ? own : Answer.UNKNOWN;
+      for (Vertex cause : causes.records) {
+        own = cause.node() == record.node() ? own.or(shareRequest(graph, record, cause)) : own;
+      }
+      if (own == Answer.YES) {
+        break;
+      }
+    }
+    return own;
+  }
+
+  /** The clock of the read that begins its request, or of its earliest known record. */
+  private static long beginningOf(Lineage lineage) {
+    Branch branch = new Branch(lineage);
+    long clock = 0;
+    for (Vertex at = lineage.at(0);
+        at != null;
+        at = branch.readsAnew ? null : lineage.at(branch.steps)) {
+      branch.pass(at);
+      clock = at.clock;
+    }
+    return branch.readsAnew || !lineage.endsBy(Lineage.End.LOST) ? clock : 0;
+  }
+
+  private static Answer shareRequest(Graph graph, Vertex record, Vertex event) {
     Branch other = new Branch(Lineage.of(graph, record));
     Branch own = new Branch(Lineage.of(graph, event));
     while (!other.readsAnew) {

@@ -84,6 +84,9 @@ final class Passage {
       own = Answer.UNKNOWN;
     }
     Answer admitted = own == Answer.YES ? own : own.or(through.names(record));
+    if (admitted != Answer.YES && isThreads(record)) {
+      OwnRequests.refused(graph, from, to).put(record.id, record);
+    }
     if (admitted == Answer.UNKNOWN) {
       boolean namesake =
           record.namesakes() == from.namesakes() || record.namesakes() == to.namesakes();

@@ -74,9 +74,7 @@ final class ThreadStretches {
         || strict.admits(record)) {
       return state;
     }
-    if (OwnRequests.mayInclude(record, to) || OwnRequests.mayInclude(record, from)) {
-      unproven.add(new Unproven(record, retry));
-    }
+    unproven.add(new Unproven(record, retry));
     boolean mayCross = through.also() != Through.Also.OWN_REQUESTS;
     hasRefused |= !mayCross;
     return mayCross ? State.NEEDS_CROSSING : null;
@@ -112,8 +110,7 @@ final class ThreadStretches {
   }
 
   private boolean proves(Vertex record) {
-    Answer own = OwnRequests.include(graph, record, to);
-    own = own == Answer.YES ? own : own.or(OwnRequests.include(graph, record, from));
+    Answer own = OwnRequests.include(graph, record, from, to);
     if (own == Answer.YES) {
       ofOwnRequests.add(record.id);
     } else if (own == Answer.UNKNOWN) {

@@ -76,8 +76,7 @@ final class ThroughCrossings {
       Through through,
       Function<@Nullable Through, Order> search) {
     Order byActors = search.apply(through);
-    return byActors.answer() != Answer.YES
-            && (OwnRequests.mayHave(graph, to) || OwnRequests.mayHave(graph, from))
+    return byActors.answer() != Answer.YES && OwnRequests.mayBeRefused(graph, from, to)
         ? search.apply(through.passing(Through.Also.OWN_REQUESTS))
         : byActors;
   }

@@ -26,6 +26,8 @@ final class CrossingPaths {
     if (run.schema.messages().stream().noneMatch(MessageType::isCrossing)) {
       return false;
     }
+    List<Integer> own = causingThreads(run, first);
+    own.addAll(causingThreads(run, second));
     Set<State> seen = new HashSet<>();
     var pending = new ArrayDeque<State>();
     pending.add(new State(second, false, false));
@@ -44,8 +46,7 @@ final class CrossingPaths {
                     && (at.owes
                         || (thread
                             && !lanes.test(lane)
-                            && !sharesRequest(run, earlier, first)
-                            && !sharesRequest(run, earlier, second)));
+                            && own.stream().noneMatch(it -> sharesRequest(run, earlier, it))));
             var next = new State(earlier, owes, crossed && thread);
             if (run.time(earlier) >= run.time(first)
                 && (thread || (lanes.test(lane) && !owes))
@@ -63,6 +64,28 @@ final class CrossingPaths {
       }
     }
     return false;
+  }
+
+  /** The threads' events that an event is, or that cause it by way of actors alone. */
+  private static List<Integer> causingThreads(Run run, int event) {
+    List<Integer> found = new ArrayList<>();
+    Set<Integer> seen = new HashSet<>();
+    var pending = new ArrayDeque<>(List.of(event));
+    while (!pending.isEmpty()) {
+      int at = pending.remove();
+      if (run.life(at) == Run.NONE && !run.isDeadLetters(run.lane(at))) {
+        found.add(at);
+      } else if (run.kind(at) != EventKind.WAIT) {
+        run.forEachCause(
+            at,
+            cause -> {
+              if (!crosses(run, cause, at) && seen.add(cause)) {
+                pending.add(cause);
+              }
+            });
+      }
+    }
+    return found;
   }
 
   /**
