@@ -15,6 +15,7 @@ object CallsApp {
       // These come last, since a request that gets no answer may be any later entrance.
       new FailedHttpScenes(shared).playAll()
       new GrpcScenes(shared).playFailures()
+      new CancelledBodyScenes(shared).playAll()
     }
     if (!CallClaims.linked) new SourceScenes(shared).playAll()
   }

@@ -16,6 +16,7 @@ import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -33,6 +34,7 @@ public final class HttpHooks {
   private static final String ENGINE = "http.impl.engine.";
   private static final String OUTLET = "stream.stage.GraphStageLogic$SubSourceOutlet";
   private static final String INLET = "stream.stage.GraphStageLogic$SubSinkInlet";
+  private static final String SUB_SINK = "stream.impl.fusing.SubSink";
 
   private HttpHooks() {}
 
@@ -243,6 +245,7 @@ public final class HttpHooks {
             Framework.isA(port.getClass(), OUTLET)
                 ? connection.incomingBody(stage, name)
                 : connection.outgoingBody(stage, name));
+        holdInCanceller(port, Calls.heldBy(port));
       }
     }
   }
@@ -253,12 +256,63 @@ public final class HttpHooks {
       method = {"push", "complete", "fail"})
   public static final class ReadBody extends Leaves {
     @OnMethodEnter
-    public static @Nullable Frame enter(@This Holder outlet) {
+    public static @Nullable Frame enter(@This Holder outlet, @MethodName String method) {
+      if (!method.equals("push")) {
+        holdInCanceller(outlet, null);
+      }
       if (outlet.causelineHeld() instanceof HttpConnection.Use use) {
         outlet.causelineHold(null);
         HttpConnection.noteUse(use);
       }
       return outlet.causelineHeld() instanceof Call call ? call.beginRead() : null;
+    }
+  }
+
+  /**
+   * Gives a body's call to the object through which it is cancelled, or takes it away at its end.
+   */
+  private static void holdInCanceller(Holder port, @Nullable Call call) {
+    if (Calls.heldBy(port) != null) {
+      Object canceller =
+          Framework.isA(port.getClass(), OUTLET)
+              ? Reflect.call(port, "source", "externalCallback")
+              : Reflect.call(port, "sink");
+      ((Holder) canceller).causelineHold(call);
+    }
+  }
+
+  /** A body's reader tells the connection by this that it wants no more. */
+  @Hook(in = "stream.stage.GraphStageLogic$ConcurrentAsyncCallback", method = "invoke")
+  public static final class CancelBody {
+    @OnMethodEnter
+    public static void enter(@This Holder callback, @Argument(0) Object command) {
+      if (callback.causelineHeld() instanceof Call call
+          && Framework.isA(command.getClass(), SUB_SINK + "$Cancel")) {
+        call.write();
+      }
+    }
+  }
+
+  /** A connection cancels even a body that it has sent whole, which tells of nothing. */
+  @Hook(in = INLET, method = "cancel", arity = 1)
+  public static final class CloseBody {
+    @OnMethodEnter
+    public static void enter(@This Holder inlet, @FieldValue("closed") boolean ended) {
+      if (ended) {
+        holdInCanceller(inlet, null);
+      }
+    }
+  }
+
+  /** A body's source learns by this that the other end has reset its stream or hung up. */
+  @Hook(in = SUB_SINK, method = "cancelSubstream", arity = 1)
+  public static final class HearOfCancelling {
+    @OnMethodEnter
+    public static void enter(@This Holder sink) {
+      if (sink.causelineHeld() instanceof Call call) {
+        sink.causelineHold(null);
+        call.read();
+      }
     }
   }
 

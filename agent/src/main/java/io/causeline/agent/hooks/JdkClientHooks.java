@@ -223,6 +223,32 @@ public final class JdkClientHooks {
     }
   }
 
+  /** The stream keeps its subscription until the whole body has come. */
+  @Hook(
+      in = HTTP + "ResponseSubscribers$HttpResponseInputStream",
+      method = "close",
+      library = Library.JDK_HTTP)
+  public static final class CloseBody {
+    @OnMethodEnter
+    public static void enter(
+        @This Object stream, @FieldValue("subscription") @Nullable Object open) {
+      if (open != null) {
+        Calls.write(stream);
+      }
+    }
+  }
+
+  /** A body that is closed early looks for its last chunk, and hangs up if that is not there. */
+  @Hook(in = "sun.net.www.http.ChunkedInputStream", method = "hurry", library = Library.JDK_HTTP)
+  public static final class CloseUrlBody {
+    @OnMethodExit
+    public static void exit(@Return boolean whole, @FieldValue("hc") @Nullable Holder socket) {
+      if (!whole && socket != null && socket.causelineHeld() instanceof WeakReference<?> user) {
+        Calls.write(user.get());
+      }
+    }
+  }
+
   @Hook(in = CONNECTION, method = "writeRequests", library = Library.JDK_HTTP)
   public static final class WriteToUrl {
     @OnMethodEnter

@@ -97,6 +97,8 @@ enum Graft {
       "stream.impl.fusing.GraphInterpreter",
       "stream.stage.GraphStageLogic$SubSinkInlet",
       "stream.stage.GraphStageLogic$SubSourceOutlet",
+      "stream.stage.GraphStageLogic$ConcurrentAsyncCallback",
+      "stream.impl.fusing.SubSink",
       "jdk.internal.net.http.Exchange",
       "jdk.internal.net.http.Http1Request",
       "jdk.internal.net.http.Http1Request$FixedContentSubscriber",

@@ -34,7 +34,7 @@ public final class JdkHttp {
 
   private static final Listeners HANDLERS = new Listeners("java.net.http.HttpResponse$BodyHandler");
   private static final Listeners BODIES =
-      new Listeners("java.net.http.HttpResponse$BodySubscriber", "onNext", "onComplete", "onError");
+      new Listeners("java.net.http.HttpResponse$BodySubscriber");
 
   private record Requests(Method uri, Method body, Method setSystemHeader) {}
 
@@ -96,7 +96,7 @@ public final class JdkHttp {
           Object made = Listeners.forward(handler, method, arguments);
           try {
             return made != null && method.getName().equals("apply") && !recordsItself(made, call)
-                ? BODIES.wrap(library, made, call)
+                ? BODIES.make(library, new BodySubscriber(made, call))
                 : made;
           } catch (Throwable failure) {
             Node.hookFailed(failure);
