@@ -359,6 +359,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Cluster time began tens of milliseconds behind the wall clock (oracle-1)](bugs/clocks/cluster-time-starts-behind.md)
 - [A frozen machine's stale times decided deadlines](bugs/clocks/core-1-misdated-records.md)
 - [A leader that is frozen briefly sets the cluster's time back (gale-2)](bugs/clocks/gale-2-frozen-leader-sets-time-back.md)
+- [Many brief freezes of the leader set the cluster's time back (thaw-2)](bugs/clocks/thaw-2-stuttering-leader.md)
+- [A freeze of all monitors stretches the windows that span it (thaw-3)](bugs/clocks/thaw-3-all-monitors-frozen.md)
 - [ops-5: `status` advised a restart that no longer reset cluster time](bugs/clocks/ops-5-advice-on-cluster-time.md)
 - [A growing clock error made sequence rules pass over events (record-1)](bugs/clocks/record-1-growing-clock-error.md)
 - [A fast clock pushed a healthy node's clock ahead (record-3)](bugs/clocks/record-3-pushed-clock.md)
@@ -623,6 +625,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [A neighbour's agent removes the spool of a run past a restore (encore-2)](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md)
 - [A reader with no lineage skips a new cluster's reports (feed-behind)](bugs/recovery/feed-behind.md)
+- [After 17 outages, the list of gaps never ends (thaw-1)](bugs/recovery/thaw-1-feed-never-ends.md)
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
@@ -1447,6 +1450,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `tell-9` | [tell-9-failed-disks-pass-for-up](bugs/ledger/tell-9-failed-disks-pass-for-up.md) |
 | `tell-10` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
 | `tell-11` | [tell-11-null-in-a-rule-test](bugs/rules/tell-11-null-in-a-rule-test.md) |
+| `thaw-1` | [thaw-1-feed-never-ends](bugs/recovery/thaw-1-feed-never-ends.md) |
+| `thaw-2` | [thaw-2-stuttering-leader](bugs/clocks/thaw-2-stuttering-leader.md) |
+| `thaw-3` | [thaw-3-all-monitors-frozen](bugs/clocks/thaw-3-all-monitors-frozen.md) |
 | `tools-1` | [tools-1-backup-beside-survivors](bugs/recovery/tools-1-backup-beside-survivors.md) |
 | `tools-2` | [tools-2-many-switches](bugs/rules/tools-2-many-switches.md) |
 | `tools-3` | [tools-3-lost-voters-dismissed](bugs/recovery/tools-3-lost-voters-dismissed.md) |
