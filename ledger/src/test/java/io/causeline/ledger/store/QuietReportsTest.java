@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -507,6 +508,28 @@ class QuietReportsTest {
 
   private void removeTheRule() {
     assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet("", List.of())))).isNull();
+  }
+
+  /** hush-1-declaration. A declaration changes one clause, but not its rule or its wording. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void anOldMuteEndsWithADeclarationThatItsClauseUses() {
+    store.format = 6;
+    installBesideAnother("of tests");
+    add(missing());
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    store.now += SECOND;
+    installBesideAnother("of real orders");
+    store.now += SECOND;
+    switchOffAndOn();
+    store.format = Format.CURRENT;
+
+    assertThat(add(breaking(1, "of real orders"))).isNull();
+  }
+
+  private void installBesideAnother(String clause) {
+    var rule = new StoredRules.Definition("even", "f", List.of(clause, "other"));
+    assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet(clause, List.of(rule))))).isNull();
   }
 
   private void switchOffAndOn() {
