@@ -82,6 +82,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Keeping other users out of a local cluster](decisions/local-users.md)
 - [Doing periodic work less often](decisions/longer-periods.md)
 - [Losses by node](decisions/losses-by-node.md)
+- [Losses that have no fix](decisions/losses-with-no-fix.md)
 - [Runs on many machines after the rebuild](decisions/many-machines.md)
 - [Any rules, and not only the twenty](decisions/many-rules.md)
 - [The matcher against hand-written Flink](decisions/matcher-speed.md)
@@ -145,6 +146,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What became of the agent's recorded limits](decisions/the-agents-recorded-limits.md)
 - [Three checks that were loosened, and are restored](decisions/three-checks-restored.md)
 - [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
+- [Which of a request's strands `through` passes](decisions/through-and-own-requests.md)
 - [Totals, less often](decisions/totals-less-often.md)
 - [From a report to its trace](decisions/trace-ids.md)
 - [The story of a key](decisions/trace.md)
@@ -359,8 +361,6 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Cluster time began tens of milliseconds behind the wall clock (oracle-1)](bugs/clocks/cluster-time-starts-behind.md)
 - [A frozen machine's stale times decided deadlines](bugs/clocks/core-1-misdated-records.md)
 - [A leader that is frozen briefly sets the cluster's time back (gale-2)](bugs/clocks/gale-2-frozen-leader-sets-time-back.md)
-- [Many brief freezes of the leader set the cluster's time back (thaw-2)](bugs/clocks/thaw-2-stuttering-leader.md)
-- [A freeze of all monitors stretches the windows that span it (thaw-3)](bugs/clocks/thaw-3-all-monitors-frozen.md)
 - [ops-5: `status` advised a restart that no longer reset cluster time](bugs/clocks/ops-5-advice-on-cluster-time.md)
 - [A growing clock error made sequence rules pass over events (record-1)](bugs/clocks/record-1-growing-clock-error.md)
 - [A fast clock pushed a healthy node's clock ahead (record-3)](bugs/clocks/record-3-pushed-clock.md)
@@ -373,6 +373,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A suspend before joining shortens the gap for the time unheard (skew-6)](bugs/clocks/skew-6-frozen-before-joining.md)
 - [A story hides the events of a wrong clock (skew-8)](bugs/clocks/skew-8-story-hides-misdated-events.md)
 - [Cluster time stands still while the monitors' machine is suspended (skew-9)](bugs/clocks/skew-9-suspended-monitors.md)
+- [Many brief freezes of the leader set the cluster's time back (thaw-2)](bugs/clocks/thaw-2-stuttering-leader.md)
+- [A freeze of all monitors stretches the windows that span it (thaw-3)](bugs/clocks/thaw-3-all-monitors-frozen.md)
 
 ### Futures
 
@@ -574,6 +576,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Overload
 
 - [K12: a flood of violations put the other rules under gaps](bugs/overload/K12-flood.md)
+- [K14-recovered: an overload's gap left empty parts in healthy time](bugs/overload/K14-recovered-empty-gaps.md)
 - [K14: new keys stay under gaps after three or more monitors restart (open: capacity)](bugs/overload/K14-restart-under-load.md)
 - [K17 and K19: which is a defect, and which is capacity](bugs/overload/K19-defect-or-capacity.md)
 - [K19: the slower checking was, the more rarely the open gap narrowed](bugs/overload/K19-open-gap-narrowed-too-rarely.md)
@@ -588,6 +591,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [press-3: beside rules with many literals, each edit stopped all checking](bugs/overload/lists-of-literals.md)
 - [guest-1: one actor's retry loop ran a monitor out of heap](bugs/overload/loop-on-one-key.md)
 - [Searches that each fitted the heap did not fit it together](bugs/overload/many-searches-at-once.md)
+- [noted-3: a restart in a burst left slices in no archive](bugs/overload/noted-3-burst-never-archived.md)
 - [judge-4: three messages stalled four monitors](bugs/overload/one-trigger-stalls-a-monitor.md)
 - [rest-1: a monitor that was slow stayed out for two minutes](bugs/overload/rest-1-slow-monitor-stays-out.md)
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
@@ -616,6 +620,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-21: after a restore, correct flows from a newer service were reported](bugs/recovery/admitted-21-restored-list-of-nodes.md)
 - [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
 - [admitted-33: an outage that was longer than the log was not checked at all](bugs/recovery/admitted-33-outage-over-the-log.md)
+- [all-empty: monitors took a volume that was not mounted for an empty disk](bugs/recovery/all-empty-volume-not-mounted.md)
 - [A backup that is unpacked over a ledger leaves a hole in it (cellar-5)](bugs/recovery/cellar-5-backup-unpacked-over-a-ledger.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
 - [chore-1, chore-3: two more runs past a lost history left no gap](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
@@ -625,7 +630,6 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [A neighbour's agent removes the spool of a run past a restore (encore-2)](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md)
 - [A reader with no lineage skips a new cluster's reports (feed-behind)](bugs/recovery/feed-behind.md)
-- [After 17 outages, the list of gaps never ends (thaw-1)](bugs/recovery/thaw-1-feed-never-ends.md)
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
@@ -636,6 +640,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
 - [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
 - [ops-3: a backup that was put back a second time passed for a restart](bugs/recovery/ops-3-backup-put-back-twice.md)
+- [After a rollback, a node with a dead one's id could not use the spool folder](bugs/recovery/reused-id-has-no-spool.md)
+- [After 17 outages, the list of gaps never ends (thaw-1)](bugs/recovery/thaw-1-feed-never-ends.md)
 - [tools-1: a backup beside two older survivors gave false reports](bugs/recovery/tools-1-backup-beside-survivors.md)
 - [A recovery dismissed lost voters that it did not need to (tools-3)](bugs/recovery/tools-3-lost-voters-dismissed.md)
 - [A majority that was given up went on as a second cluster](bugs/recovery/upkeep-1-second-cluster.md)
@@ -764,8 +770,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [K20: `RollingIT` waited for ever](bugs/tests/K20-stall-in-a-test.md)
 - [K23: tests were left out of CI](bugs/tests/K23-tests-left-out.md)
+- [The audit's `flood` could give no verdict](bugs/tests/audit-flood-never-ended.md)
 - [Checks that agreed with a wrong engine](bugs/tests/checks-that-agreed.md)
 - [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
+- [CI did not run Error Prone on most modules](bugs/tests/ci-skipped-error-prone.md)
 - [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
@@ -857,11 +865,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `agent-18` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-19` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
-| `all-empty` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
-| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `all-empty` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md) |
+| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
 | `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
-| `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md) |
+| `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `api-1` | [api-1-mute-passes-to-another-clause](bugs/alerts/api-1-mute-passes-to-another-clause.md) |
 | `api-2` | [accepted-set-did-not-compile](bugs/rules/accepted-set-did-not-compile.md) |
 | `api-3` | [api-3-story-after-a-layout-edit](bugs/rules/api-3-story-after-a-layout-edit.md) |
@@ -896,7 +904,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `blame-1` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
 | `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
 | `blame-3` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
-| `blame-heavy` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md) |
+| `blame-heavy` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
 | `bridge-3` | [bridge-3-request-sent-again](bugs/services/bridge-3-request-sent-again.md) |
@@ -1010,13 +1018,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `envelope-proxy` | [envelope-made](bugs/actors/envelope-made.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
+| `feed-behind-late` | [feed-behind](bugs/recovery/feed-behind.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
 | `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-long-window` | [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md) |
+| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `fleet-successor` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
 | `gale-1` | [gale-1-ended-node-still-sends](bugs/gaps/gale-1-ended-node-still-sends.md) |
@@ -1098,7 +1107,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `K11` | [K11-slack-of-the-leaders-gap](bugs/gaps/K11-slack-of-the-leaders-gap.md) |
 | `K12` | [K12-flood](bugs/overload/K12-flood.md) |
 | `K13` | [K13-late-gap-after-a-skip](bugs/gaps/K13-late-gap-after-a-skip.md) |
-| `K14` | [K14-restart-under-load](bugs/overload/K14-restart-under-load.md) |
+| `K14` | [K14-recovered-empty-gaps](bugs/overload/K14-recovered-empty-gaps.md), [K14-restart-under-load](bugs/overload/K14-restart-under-load.md) |
 | `K15` | [K15-slow-elections](bugs/ledger/K15-slow-elections.md) |
 | `K16` | [K16-stepped-clocks](bugs/clocks/K16-stepped-clocks.md) |
 | `K17` | [K17-hung-disk](bugs/ledger/K17-hung-disk.md), [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md) |
@@ -1127,6 +1136,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-number` | [killed-containers](decisions/killed-containers.md) |
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
 | `killed-send` | [killed-containers](decisions/killed-containers.md) |
+| `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
 | `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
 | `last-2` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
@@ -1163,7 +1173,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
 | `noted-1` | [noted-1-spools-after-a-restore](bugs/recovery/noted-1-spools-after-a-restore.md), [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
-| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `noted-2` | [losses-with-no-fix](decisions/losses-with-no-fix.md) |
+| `noted-3` | [noted-3-burst-never-archived](bugs/overload/noted-3-burst-never-archived.md) |
+| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
 | `noted-6` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
 | `noted-8` | [noted-8-unseen-transports](bugs/services/noted-8-unseen-transports.md) |
@@ -1208,6 +1220,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-56` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-58` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `old-agents` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
+| `old-clusters` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
@@ -1309,8 +1322,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `public-6` | [public-6-throw-before-a-write](bugs/actors/public-6-throw-before-a-write.md) |
 | `public-7` | [public-7-security-manager](bugs/agent/public-7-security-manager.md) |
 | `public-8` | [collections-in-rules](decisions/collections-in-rules.md) |
-| `public-9` | [one-controller](decisions/one-controller.md) |
-| `quorum-1` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md) |
+| `public-9` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [one-controller](decisions/one-controller.md) |
+| `quorum-1` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `quorum-3` | [quorum-3-leader-cannot-be-called](bugs/ledger/quorum-3-leader-cannot-be-called.md) |
 | `quorum-4` | [quorum-4-one-follower-can-call](bugs/ledger/quorum-4-one-follower-can-call.md) |
 | `record-1` | [record-1-growing-clock-error](bugs/clocks/record-1-growing-clock-error.md) |
@@ -1390,9 +1403,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
 | `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md) |
-| `services-load` | [cold-monitors](decisions/cold-monitors.md) |
+| `services-load` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [cold-monitors](decisions/cold-monitors.md) |
 | `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
-| `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `services-stream` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `services-third-party` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `shed-1` | [shed-1-hot-key-near-a-start](bugs/gaps/shed-1-hot-key-near-a-start.md) |
 | `shelf-1` | [shelf-1-short-disk-is-never-steady](bugs/membership/shelf-1-short-disk-is-never-steady.md) |
 | `shelf-2` | [shelf-2-story-shows-one-race-of-several](bugs/rules/shelf-2-story-shows-one-race-of-several.md) |
@@ -1402,7 +1417,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `shift-3` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `shift-4` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `shift-5` | [shift-5-skip-blames-another-jvm](bugs/stores/shift-5-skip-blames-another-jvm.md) |
-| `shift-6` | [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
+| `shift-6` | [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `shift-7` | [shift-7-takeover-through-an-outage](bugs/membership/shift-7-takeover-through-an-outage.md) |
 | `skew-1` | [skew-1-slewed-leader-moves-deadlines](bugs/clocks/skew-1-slewed-leader-moves-deadlines.md) |
 | `skew-2` | [skew-2-new-leader-keeps-its-doubt](bugs/clocks/skew-2-new-leader-keeps-its-doubt.md) |
@@ -1428,7 +1443,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `store-4` | [store-4-webhook-counts-taken-as-lost](bugs/alerts/store-4-webhook-counts-taken-as-lost.md) |
 | `storm-1` | [storm-1-killed-as-it-joins](bugs/gaps/storm-1-killed-as-it-joins.md) |
 | `strain-1` | [strain-1-own-actors](bugs/order/strain-1-own-actors.md) |
-| `strain-2` | [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [peers-in-the-ledger](decisions/peers-in-the-ledger.md) |
+| `strain-2` | [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [peers-in-the-ledger](decisions/peers-in-the-ledger.md) |
 | `strain-3` | [strain-3-races-after-a-peer](bugs/gaps/strain-3-races-after-a-peer.md) |
 | `strain-4` | [strain-4-end-within-an-outage](bugs/gaps/strain-4-end-within-an-outage.md) |
 | `strain-5` | [strain-5-old-journal-doubts-races](bugs/stores/strain-5-old-journal-doubts-races.md) |
@@ -1448,7 +1463,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `tell-7` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [tell-7-gate-misses-an-unheard-jvm](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md), [tell-7b-jvm-with-no-agent](bugs/gate/tell-7b-jvm-with-no-agent.md) |
 | `tell-8` | [tell-8-feed-skips-at-a-new-vote](bugs/clients/tell-8-feed-skips-at-a-new-vote.md) |
 | `tell-9` | [tell-9-failed-disks-pass-for-up](bugs/ledger/tell-9-failed-disks-pass-for-up.md) |
-| `tell-10` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
+| `tell-10` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `tell-11` | [tell-11-null-in-a-rule-test](bugs/rules/tell-11-null-in-a-rule-test.md) |
 | `thaw-1` | [thaw-1-feed-never-ends](bugs/recovery/thaw-1-feed-never-ends.md) |
 | `thaw-2` | [thaw-2-stuttering-leader](bugs/clocks/thaw-2-stuttering-leader.md) |
@@ -1469,6 +1484,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `turns-5` | [turns-5b-an-actor-read-class-files](bugs/agent/turns-5b-an-actor-read-class-files.md) |
 | `turns-6` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `unmounted-volume` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md) |
 | `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `unrelated-rare` | [rare-seeds](bugs/gaps/rare-seeds.md), [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `unrelated-window` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |

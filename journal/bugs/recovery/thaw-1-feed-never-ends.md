@@ -4,7 +4,7 @@
 
 **How it showed.** A monitor stored about 500 gaps, and then had 16 more outages. `causeline gaps` printed nothing in 40 s, and a reader with no lineage got the same 310 gaps again and again, in 2 of 2 runs. With two outages, or before [feed-behind](feed-behind.md)'s fix, both got all 522.
 
-**Cause.** `SkippedPositions` joined its oldest ranges, with the items between them. A page that ended on such an item sent a reader with no lineage back to the start. The command and the page were such readers.
+**Cause.** `SkippedPositions` joined its oldest ranges, with the items between them. A page that ended on such an item sent a reader with no lineage back to the start. The command and the page are such readers.
 
 **Fix.** No position that may hold an item counts as skipped.
 
