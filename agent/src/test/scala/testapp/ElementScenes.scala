@@ -190,7 +190,8 @@ final class ElementScenes(shared: Shared) {
   }
 
   private def fixedSources(): Unit =
-    for (source <- Seq(Source.single(1), Source(1 to 3), Source(List(1, 2)).async, Source.future(Future.successful(1)))) {
+    for (source <- Seq(Source.single(1), Source(1 to 3), Source(List(1, 2)).async, Source.future(Future.successful(1)),
+        Source(1 to 2).concat(Source.single(3)))) {
       val results = new LinkedBlockingQueue[Seq[Note]]
       val go = caused(_ => source.map(_ => mark()).runWith(Sink.seq).foreach(results.add))
       take(results).foreach(Claims.causes(go, _))

@@ -89,6 +89,12 @@ final class ScalaWaitScenes(shared: Shared) {
   def playAll(): Unit = {
     play("awaitResult")(Claims.causes(Await.result(ask(), patience), mark()))
     play("value")(Claims.causes(answered().value.get.get, mark()))
+    play("resolvedPool") {
+      val pool = org.apache.pekko.routing.RoundRobinPool(1).props(Doer.props((_, _) => ()))
+      val before = step { val note = mark(); system.actorOf(pool, "resolved"); note }
+      val found = step { Await.result(system.actorSelection("/user/resolved").resolveOne(patience), patience); mark() }
+      Claims.before(before, found)
+    }
     play("awaitReady") {
       val reply = Await.ready(answered(), patience)
       val after = mark()

@@ -143,6 +143,9 @@ public final class Answers {
     Context context = frame.context;
     if (!traced.frameworkRole.keepsState()) {
       recorder.strand(context, traced, BuiltIn.REQUEST, frame.record, frame.tick);
+      if (showsSpawn(frame, traced)) {
+        recorder.waited(context, BuiltIn.SPAWN, traced.record, traced.tick);
+      }
       // All that a backoff supervisor says depends on whether its child has ended.
       if (traced.role == Role.BACKOFF || FrameworkRole.asksForChildren(frame.payload)) {
         new Gone.Children(Ending.children(traced)).record(context, true);
@@ -166,6 +169,13 @@ public final class Answers {
       recorder.root(context, Activation.FRAMEWORK_THREAD, BuiltIn.REQUEST);
       recorder.step(context, traced, BuiltIn.REQUEST, context.stampId(), context.stampBits());
     }
+  }
+
+  /** Whether the relay's answer says that it exists, which it does only after its spawn. */
+  private static boolean showsSpawn(Frame frame, TracedActor relay) {
+    return Stamp.isRecord(relay.record)
+        && frame.payload != null
+        && Framework.isA(frame.payload.getClass(), "actor.Identify");
   }
 
   private static boolean hasPast(Frame frame) {

@@ -16,7 +16,7 @@ enum StageKind {
       DropRepeated Log LogWithMarker LimitWeighted MapError Recover RecoverWith Watch DoOnFirst
       DoOnCancel ZipWithIndex ZipWithIndexJava Buffer Delay Timers KillSwitches SharedKillSwitch
       GraphStages.(Identity|Detacher|MonitorFlow|TerminationWatcher) CoupledTerminationBidi
-      Merge MergePreferred MergePrioritized Interleave Concat SingleConcat OrElse
+      Merge MergePreferred MergePrioritized Interleave Concat OrElse
       Broadcast Balance UnzipWith[0-9]+ MergeHub BroadcastHub PartitionHub BoundedSourceQueueStage
       FlattenMerge Switch SubSink FutureFlow SetupFlowStage SetupSourceStage LazySource
       RestartWithBackoff(Source|Flow|Sink) GraphStages.FutureFlattenSource
@@ -25,6 +25,8 @@ enum StageKind {
       (External)?(Plain|Committable|Transactional)(Sub)?Source(StageLogic)?
       (Transactional)?SourceWithOffsetContext
       (DefaultProducer|TransactionalProducer|CommittingProducerSink)StageLogic"""),
+  /** It passes elements on, and then gives out one that is as a fixed source's. */
+  APPENDS("SingleConcat"),
   /** It keeps its latest element, or the parts of that, until they are asked for. */
   HOLDS("Filter MapConcat Expand Throttle Partition WireTap"),
   /** It keeps the first element of each substream, and its latest. */

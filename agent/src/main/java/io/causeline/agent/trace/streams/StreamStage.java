@@ -25,6 +25,10 @@ public final class StreamStage {
   /** Whether the running handler has taken an element from an inlet. */
   private boolean hasGrabbed;
 
+  /** Whether it has taken an element from an inlet since it last gave one out. */
+  private boolean owesElement;
+
+  private final ElementCauses start;
   private final @Nullable ElementGroup group;
   private final @Nullable ArrayDeque<ElementCauses> boundary;
   public final @Nullable AwaitedResult result;
@@ -32,6 +36,7 @@ public final class StreamStage {
   private StreamStage(StreamActor actor, Object logic, StageKind kind, ElementCauses start) {
     this.actor = actor;
     this.kind = kind;
+    this.start = start;
     held = kind == StageKind.FIXED || kind == StageKind.FUTURE ? start : UNKNOWN;
     boolean groups = kind == StageKind.GROUPS || kind == StageKind.FOLDS;
     group = groups ? new ElementGroup(actor, logic) : null;
@@ -120,12 +125,17 @@ public final class StreamStage {
     }
     held = causes;
     hasGrabbed = true;
+    owesElement = true;
     take(causes);
   }
 
   /** Notes that it gives out an element, and returns that one's causes. */
   public ElementCauses push(@Nullable Object element) {
-    if (boundary != null) {
+    boolean appends = kind == StageKind.APPENDS && !owesElement;
+    owesElement = false;
+    if (appends) {
+      return start;
+    } else if (boundary != null) {
       return Objects.requireNonNullElse(boundary.poll(), UNKNOWN);
     } else if (group != null) {
       group.updateLatest(isRunning() ? actor.inHand() : null);
