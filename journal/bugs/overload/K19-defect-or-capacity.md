@@ -24,3 +24,14 @@ That is weak evidence, since the old ones were one in 500 and one in 10,000. The
 
 `BURST` failed in 5 of 30 new seeds, against 3 of 250 before 0.3.0. All five have a gap of the leader's, which [now opens sooner](../gaps/K11-slack-of-the-leaders-gap.md) under overload, and covers time that is still checked.
 We take that for the reason, and did not test it. Seeds 7100221 and 4000228 now pass by chance, so 7100202 and 7100205 take their places as open.
+
+## The bursts on 0.7.0
+
+In `burst` the monitors judged 11,341 triggers a second against 21,027 at best. All 781 violations were reported in the end, and none was told late.
+
+`triple-burst` had only four cores to warm up on, with the capacity that `burst` had measured after eight. It was overloaded before its burst began, so it says nothing of the 80%.
+It did show something else. About 80 s after the last node had exited, a takeover replayed a minute, and `checkedThrough` became 13 s old. No report was late.
+From the code, the leader flags nothing for time in which no node may have run. That was seen once, and has no test.
+
+`tenfold-burst` was given the same capacity, and was also overloaded before its burst. Two violations that were settled a second before the five monitors were put on one core were told after 11.5 s.
+That looks like K11-long-stall, an overload with no earlier sign, but was not traced. Nor were the 44 cases of a gap that reached too far behind `checkedThrough`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each monitor's last read has its own process and record, and the records are joined. A gap's keys are kept in a set. The load, the calls and the checks are the same.
 
-**Test.** The scenario itself, and `test_a_listed_key_covers_a_report_only_if_all_its_values_agree`, which shows that the set is as strict.
+**Test.** The scenario itself, which now ends in about 20 minutes, and `test_a_listed_key_covers_a_report_only_if_all_its_values_agree`, which shows that the set is as strict.
