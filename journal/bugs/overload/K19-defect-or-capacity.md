@@ -35,3 +35,9 @@ From the code, the leader flags nothing for time in which no node may have run. 
 
 `tenfold-burst` was given the same capacity, and was also overloaded before its burst. Two violations that were settled a second before the five monitors were put on one core were told after 11.5 s.
 That looks like K11-long-stall, an overload with no earlier sign, but was not traced. Nor were the 44 cases of a gap that reached too far behind `checkedThrough`.
+
+## K17-awkward is open again
+
+`awkward` passed on 0.6.0, and failed in both runs for 0.7.0. Gaps began before the fault, and covered 3% of the triggers at 6c4f67fe and 87% at 86f694c0. Every violation was reported, and no answer was late.
+In both the load took twice the usual time to begin, and the simulator fell 9 to 11 s behind, while the machine's other cores were overloaded.
+That points to a slow machine. **A regression is not ruled out,** since 0.6.0 was not run under the same conditions.
