@@ -111,8 +111,9 @@ def volume_not_mounted() -> bool:
     rig.start()
     shown = bool(wait_for(lambda: rig.get(0, "reports"), 30)) and KEY not in rig.reported()
     if CONTROL:
-        sh(f"umount --lazy {rig.data(0)}")
         shown = KEY not in rig.reported()
+        rig.stop()
+        sh(f"umount {rig.data(0)}")
     return shown
 
 

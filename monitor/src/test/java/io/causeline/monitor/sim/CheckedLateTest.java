@@ -28,7 +28,6 @@ class CheckedLateTest {
     play(
         1,
         world -> {
-          world.monitors.forEach(it -> it.disk.isShort = true);
           cutOff(world, 0, 100 * SECOND);
           pass(world, 125 * SECOND);
           assertThat(world.ledger.gaps.values())
@@ -44,6 +43,7 @@ class CheckedLateTest {
     play(
         1,
         world -> {
+          world.monitors.forEach(it -> it.disk.isShort = false);
           cutOff(world, 0, 70 * SECOND);
           pass(world, 50 * SECOND);
           world.monitors.subList(0, restarted).forEach(SimMonitor::kill);
@@ -59,7 +59,6 @@ class CheckedLateTest {
     play(
         1,
         world -> {
-          world.monitors.forEach(it -> it.disk.isShort = true);
           cutOff(world, 0, 50 * SECOND);
           pass(world, 50 * SECOND);
           long returnedAt = world.timeline.now();
@@ -171,9 +170,15 @@ class CheckedLateTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void silencesStallsAndTakeoversInAnyOrder(long seed) {
+    playSilencesStallsAndTakeovers(seed, true);
+    playSilencesStallsAndTakeovers(seed, false);
+  }
+
+  private static void playSilencesStallsAndTakeovers(long seed, boolean disksAreShort) {
     play(
         seed,
         world -> {
+          world.monitors.forEach(it -> it.disk.isShort = disksAreShort);
           Dice dice = world.faultDice;
           var faults = new Faults(world);
           for (int node = 0; node < 2; node++) {

@@ -22,7 +22,8 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   /** As a disk with room for a few batches, and none for a checkpoint. */
   boolean refusesChains;
 
-  boolean isShort;
+  /** The log then keeps no silence beyond its age. */
+  boolean isShort = true;
 
   private byte[] warnings = new byte[0];
   final MemoryFiles archive = new MemoryFiles();
