@@ -15,3 +15,5 @@ losses went on. Each came back as a new loss with the next slice, which made eve
 Removed members now stay silent too, so `nodes gone` is what ends it.
 
 **Cost.** A checkpoint holds an entry for each silent node, with no limit but their number. That is open, as review-4-unbounded. Folding them into one loss would bound it, but every unrelated node's verdicts would then be in doubt.
+
+**What is left (kept-7-silent).** With 4,000 silent nodes, in one run on four crowded cores, the monitor took 115% of a core and reported none of 33 violations in time. No fix was tried. It needs a silence to be stated once, and not in every slice.

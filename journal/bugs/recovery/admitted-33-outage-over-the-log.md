@@ -22,7 +22,6 @@ Such a copy goes at the log's age again. Within that age a late pass should do t
 **How it showed.** A copy that only waited for a silent node still went at the log's age, and a new one was made. With a simulated log of 30 s, none of a silence of 50 s was checked, and 3 s of one of 56 s.
 
 **Fix.** Such a copy stays while every monitor's log still reaches back to it. The logs keep that time within their size, unless the disk has under three times its reserve free, so it never takes the archive's room.
-For a silence that outgrows that, a further copy is made at every half of the log's reach, and the last two are kept. On short disks, 18 to 42 s of silences of 50 to 74 s are now checked, where it was 0 to 21 s.
 
 | Also needed | Why |
 |---|---|
@@ -31,8 +30,12 @@ For a silence that outgrows that, a further copy is made at every half of the lo
 | A new disk fetches only the log's usual reach | With one dead node in an idle cluster, it would ask for every slice since that death before it was steady |
 | An old copy goes if its node is declared gone and has sent nothing | Or `nodes gone` would have hours checked again for nothing |
 
-**Cost.** Until a dead node is declared gone, the logs grow to `--log-size`, and a partition holds up to three copies of its state in place of one. The further two are made only if the state's memory has never run out.
+**Cost.** Until a dead node is declared gone, the logs grow to `--log-size`.
 
-**What no fix can have.** Records that fit in no log cannot be checked.
+**What is left (admitted-33-outgrown).** Of a silence that outgrows `--log-size` or a short disk, only the part since the last new copy is checked.
 
-**Tests.** `CheckedLateTest.aSilenceThatIsOlderThanTheLogsAgeIsCheckedWhole` and `ofASilenceThatOutgrowsTheLogItsLastPartIsChecked`.
+**What was tried for that, and undone.** A further copy was made at every half of the log's reach, and the last two were kept. On short disks, 18 to 42 s of silences of 50 to 74 s were then checked, against 0 to 21 s.
+But seed 2 of `silencesStallsAndTakeoversInAnyOrder` then gave a gap to a trigger that had read as healthy, and passed without those copies. The cause was not traced. Probably a pass that begins within a silence sees an event of that node, and searches for its order in the part before.
+That failure was hidden at first, since the simulated disks had been given room to spare, and no random silence outlasted the log any more.
+
+**Tests.** `CheckedLateTest.aSilenceThatIsOlderThanTheLogsAgeIsCheckedWhole`, and `lab/finds/run admitted-33-silence`.
