@@ -635,6 +635,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
 - [noted-1: a restore threw away what the agents had spooled](bugs/recovery/noted-1-spools-after-a-restore.md)
 - [Seven stated losses, shown on real processes](bugs/recovery/noted-1-stated-losses.md)
+- [noted-4: earlier events lost with two bad disks, not seen again](bugs/recovery/noted-4-two-bad-disks.md)
 - [A JVM with no spool folder that never reaches a monitor is missed (noted-6, open)](bugs/recovery/noted-6-no-trace.md)
 - [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
 - [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
@@ -728,6 +729,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [dialect-6b: a server's graceful end does not come after its routes](bugs/services/dialect-6b-drained-server.md)
 - [dialect-7: a Pekko HTTP server has no entrance for a cancelled response](bugs/services/dialect-7-cancelled-feed.md)
 - [dialect-8: `through` does not pass a route's own callbacks](bugs/services/dialect-8-mapped-ask.md)
+- [dialect-9, dialect-10, a resolved pool and an appended element](bugs/services/dialect-9-state-with-no-message.md)
 - [idiom-1: a streamed response comes after other requests' routes](bugs/services/idiom-1-stream-after-a-stranger.md)
 - [idiom-1b: a streamed response comes after the routes of other streamed responses](bugs/services/idiom-1b-two-streamed-responses.md)
 - [idiom-3: `through` does not pass from a route to its streamed response](bugs/services/idiom-3-streamed-after-an-ask.md)
@@ -997,6 +999,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `dialect-6` | [dialect-6-streamed-answer](bugs/services/dialect-6-streamed-answer.md), [dialect-6b-drained-server](bugs/services/dialect-6b-drained-server.md) |
 | `dialect-7` | [dialect-7-cancelled-feed](bugs/services/dialect-7-cancelled-feed.md) |
 | `dialect-8` | [dialect-8-mapped-ask](bugs/services/dialect-8-mapped-ask.md) |
+| `dialect-9` | [dialect-9-state-with-no-message](bugs/services/dialect-9-state-with-no-message.md) |
+| `dialect-10` | [dialect-9-state-with-no-message](bugs/services/dialect-9-state-with-no-message.md) |
 | `disk-1` | [disk-1-dropped-copies-never-return](bugs/recovery/disk-1-dropped-copies-never-return.md) |
 | `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
@@ -1175,6 +1179,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-1` | [noted-1-spools-after-a-restore](bugs/recovery/noted-1-spools-after-a-restore.md), [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `noted-2` | [losses-with-no-fix](decisions/losses-with-no-fix.md) |
 | `noted-3` | [noted-3-burst-never-archived](bugs/overload/noted-3-burst-never-archived.md) |
+| `noted-4` | [noted-4-two-bad-disks](bugs/recovery/noted-4-two-bad-disks.md) |
 | `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
 | `noted-6` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |

@@ -61,6 +61,7 @@ def strike(run):
 
 with Watched(MANIFESTS + RULES, "256m") as run:
     run.warm_up()
+    blind = False
     for orders in range(1, 16):
         run.told += 1
         run.app.tell("manifests 200 1000 0")
@@ -68,6 +69,7 @@ with Watched(MANIFESTS + RULES, "256m") as run:
         if strike(run):
             break
     else:
+        blind = True
         say("no two monitors warned of one slice, so two are killed in turn during the next")
         run.told += 1
         run.app.tell("manifests 200 1000 0")
@@ -88,4 +90,4 @@ print(
     f"{logged} monitors gave work up, and {given_up} gaps say so.",
     f"{orders - reported} of {orders} orders and {lacking} of {sent} overdrafts have no report",
 )
-sys.exit(1 if given_up or (logged and (lacking or reported < orders)) else 0)
+sys.exit(1 if given_up or ((logged or blind) and (lacking or reported < orders)) else 0)

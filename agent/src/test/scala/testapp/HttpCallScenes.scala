@@ -204,8 +204,6 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
     atClient.add()
     new BufferedReader(new InputStreamReader(body)).readLine()
     atClient.add()
-    // Closing it before its end would cancel the call, on a connection that the next one may have.
-    body.readAllBytes()
     body.close()
   }
 

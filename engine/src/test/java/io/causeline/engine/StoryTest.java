@@ -215,6 +215,15 @@ class StoryTest {
   }
 
   @Test
+  void aStoryIsToldBesideANodeWhoseClockIsWrong() {
+    scene.west.statesClockError(ofSeconds(1));
+    scene.pass(ofSeconds(2));
+    send(new Release(7));
+
+    assertThat(tell(SEVEN).events()).isNotEmpty();
+  }
+
+  @Test
   void timeWhoseGapsAreDeletedMayLackRecords() {
     send(new Release(7));
     lossesDeletedThrough = Times.micros(start);

@@ -6,6 +6,7 @@ import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Scan;
@@ -100,7 +101,9 @@ final class ValueScan {
         lacking.add(mayHold.get(at).header().node());
       }
     }
-    slice.foretold().forEach(it -> noteLoss(it.node(), it.from(), it.to(), it.lossCause()));
+    slice.foretold().stream()
+        .filter(it -> it.kind() != Announcement.Kind.ABSENT)
+        .forEach(it -> noteLoss(it.node(), it.from(), it.to(), it.lossCause()));
     finish(extent.slice(), extent.lastSlice(), lacking, extent.latestEarlier());
   }
 
