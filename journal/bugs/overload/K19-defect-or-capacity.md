@@ -40,4 +40,5 @@ That looks like K11-long-stall, an overload with no earlier sign, but was not tr
 
 `awkward` passed on 0.6.0, and failed in both runs for 0.7.0. Gaps began before the fault, and covered 3% of the triggers at 6c4f67fe and 87% at 86f694c0. Every violation was reported, and no answer was late.
 In both the load took twice the usual time to begin, and the simulator fell 9 to 11 s behind, while the machine's other cores were overloaded.
-Other tests were later found on the cores of the second run, and may also have shared those of the first and of the two largest bursts. **A regression is not ruled out,** since 0.6.0 was not run under the same conditions.
+Other tests were later found on the cores of the second run, and may also have shared those of the first and of the two largest bursts. On eight cores of its own it failed again, with 0.9% under gaps at 8ab7b0ef and 26% at d50e0511.
+**A regression is not ruled out,** since 0.6.0 was not run under the same conditions.

@@ -216,8 +216,12 @@ class StoryTest {
 
   @Test
   void aStoryIsToldBesideANodeWhoseClockIsWrong() {
-    scene.west.statesClockError(ofSeconds(1));
-    scene.pass(ofSeconds(2));
+    Entity gate = scene.west.start("Gate", 1);
+    for (int round = 0; round < 5; round++) {
+      gate.wakes();
+      scene.west.statesClockError(ofSeconds(1));
+      scene.pass(ofSeconds(1));
+    }
     send(new Release(7));
 
     assertThat(tell(SEVEN).events()).isNotEmpty();
