@@ -216,13 +216,14 @@ class StoryTest {
 
   @Test
   void aStoryIsToldBesideANodeWhoseClockIsWrong() {
+    send(new Release(7));
     Entity gate = scene.west.start("Gate", 1);
     for (int round = 0; round < 5; round++) {
       gate.wakes();
       scene.west.statesClockError(ofSeconds(1));
       scene.pass(ofSeconds(1));
     }
-    send(new Release(7));
+    scene.pass(ofSeconds(8));
 
     assertThat(tell(SEVEN).events()).isNotEmpty();
   }
