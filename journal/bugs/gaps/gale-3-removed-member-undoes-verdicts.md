@@ -11,7 +11,7 @@ Nothing changed if its clocks had run on, or if it was ended by `nodes gone`.
 
 **Cost.** While another node's clock is wrong, and for up to 5 s after, a removed member counts again, as it does after a lost batch.
 
-**What went wrong.** A story took the new announcement for a loss with a cause, and so failed whenever a node's clock had been wrong in its time. skew-8 showed that, and `StoryTest.aStoryIsToldBesideANodeWhoseClockIsWrong` does now.
+**What went wrong.** A story took the new announcement for a loss with a cause, and so failed whenever a node's clock had been wrong in its time. `lab/finds/run skew-8` is its test. `StoryTest.aStoryIsToldBesideANodeWhoseClockIsWrong` passes without the fix too.
 
 **Tests.** `RemovedNodeTest.itsReturnWithAWrongClockUndoesNoVerdict`, seen failing, and `lab/finds/run gale-3`.
 
