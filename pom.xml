@@ -36,6 +36,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <formatter.version>1.28.0</formatter.version>
     <pekko.version>1.7.0</pekko.version>
+    <!-- How many JVMs share the unit tests of the engine and the monitor, which take longest. -->
+    <unit.forks>1</unit.forks>
     <!-- A test's JVM is short-lived, so less inlining and a simpler collector save a third of its processor time. -->
     <argLine>-XX:+UseParallelGC -Xms512m -XX:+UseTransparentHugePages -XX:FreqInlineSize=100 -XX:InlineSmallCode=800</argLine>
   </properties>

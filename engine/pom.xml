@@ -4,6 +4,7 @@
   <parent><groupId>io.causeline</groupId><artifactId>causeline-parent</artifactId><version>0.7.0</version></parent>
   <artifactId>causeline-engine</artifactId>
   <description>Matcher, search and chains. No I/O and no clock.</description>
+  <properties><forkCount>${unit.forks}</forkCount></properties>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-wire</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-rules</artifactId><version>${project.version}</version></dependency>

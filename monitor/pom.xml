@@ -4,6 +4,7 @@
   <parent><groupId>io.causeline</groupId><artifactId>causeline-parent</artifactId><version>0.7.0</version></parent>
   <artifactId>causeline-monitor</artifactId>
   <description>One monitor process: intake, relay and the engine's driver.</description>
+  <properties><forkCount>${unit.forks}</forkCount></properties>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-engine</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-ledger</artifactId><version>${project.version}</version></dependency>
