@@ -27,7 +27,7 @@ public final class ClusterClock {
 
   private final LongSupplier monotonic;
   private final FreezeVote freeze = new FreezeVote();
-  private PaceVote pace = new PaceVote();
+  private final PaceVote pace = new PaceVote();
   private boolean known;
   private long lowOffset;
   private long highOffset;
@@ -119,13 +119,10 @@ public final class ClusterClock {
         .hear(peer, pastTime - agedAt, highOffset, agedAt)
         .ifPresent(
             offset -> {
+              pace.caughtUp(offset - lowOffset, agedAt);
               highOffset += offset - lowOffset;
               lowOffset = offset;
             });
-    if (freeze.isCatchingUp(agedAt)) {
-      // The heartbeats that have queued up would pass for a faster pace, and count twice.
-      pace = new PaceVote();
-    }
   }
 
   /**

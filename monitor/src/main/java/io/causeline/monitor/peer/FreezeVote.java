@@ -23,7 +23,7 @@ final class FreezeVote {
   private static final long LATELY_MICROS = 2_000_000;
 
   /** So many must be ahead, unless there are fewer. More than that may have shared the freeze. */
-  private static final int WITNESSES = 2;
+  static final int WITNESSES = 2;
 
   private final Map<String, Long> agreedAt = new HashMap<>();
   private final Map<String, Long> offsetsAhead = new HashMap<>();

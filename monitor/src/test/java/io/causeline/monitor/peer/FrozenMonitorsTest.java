@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -56,13 +57,41 @@ class FrozenMonitorsTest {
     for (int phase = 0; phase < 100; phase += 9) {
       start(monitors);
       run(500 + phase);
-      machines.subList(0, frozen).forEach(it -> it.microsPerMilli = 0);
-      run(millis);
-      machines.forEach(it -> it.microsPerMilli = 1_000);
+      freeze(machines.subList(0, frozen), millis);
       run(2_000);
 
       assertThat(machines).map(Machine::wrongBy).allMatch(micros -> micros < 5_000);
     }
+  }
+
+  @ParameterizedTest(name = "{1} of {0} for {2} ms, every {3} ms")
+  @CsvSource({
+    "5, 1, 25, 207",
+    "5, 1, 60, 207",
+    "5, 1, 60, 1107",
+    "5, 1, 150, 207",
+    "5, 1, 800, 207",
+    "5, 3, 100, 207",
+    "3, 1, 40, 207",
+    "2, 1, 60, 207"
+  })
+  void whatManyFreezesTakeDoesNotAddUp(int monitors, int frozen, int millis, int rest) {
+    start(monitors);
+    run(500);
+    for (int freeze = 0; freeze < 30; freeze++) {
+      freeze(machines.subList(0, frozen), millis);
+      run(rest);
+    }
+    run(2_000);
+
+    assertThat(machines).map(Machine::wrongBy).allMatch(micros -> micros < 30_000);
+  }
+
+  /** The open find thaw-2-most. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void norDoVeryBriefOnesOfMostMonitors() {
+    whatManyFreezesTakeDoesNotAddUp(5, 3, 10, 207);
   }
 
   @Test
@@ -91,6 +120,12 @@ class FrozenMonitorsTest {
   private void start(int monitors) {
     trueTime = NOON;
     machines = IntStream.range(0, monitors).mapToObj(Machine::new).toList();
+  }
+
+  private void freeze(List<Machine> frozen, int millis) {
+    frozen.forEach(it -> it.microsPerMilli = 0);
+    run(millis);
+    frozen.forEach(it -> it.microsPerMilli = 1_000);
   }
 
   private void run(int millis) {
