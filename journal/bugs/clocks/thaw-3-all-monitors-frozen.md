@@ -6,4 +6,11 @@
 
 **Cause.** No monitor is left as a witness. The agent sees the step and states it as its error, but only for that moment. Events on either side are compared as if both times were exact, as in [gale-2](gale-2-frozen-leader-sets-time-back.md).
 
-**State.** Open. `lab/finds/run thaw-3` shows it. A monotonic clock does not leap, so a step back that an agent sees could count as an error of each window that spans it.
+**Fix.** The agent tells of a [standstill](../../decisions/standstills.md), and two events on either side may have been that much further apart. A deadline that this could have passed is a `close-call`.
+
+**Tests.** `StandstillTest`, seen failing, `StandstillWatchTest`, and `lab/finds/run thaw-3`, where the 40 triggers are now unchecked.
+
+**Cost.** After a step back of its monitor's time, a node's batches wait for about 0.4 s. Checkpoints have format 16, and the monitors' protocol is 10.
+
+**What remains (thaw-3-unseen).** A node must see the step as one that no slew explains, which is over a tenth of the time since its last answer. One that was cut off for long does not.
+Cluster time is not made up either, so a deadline that spans the freeze is reported that much later, and the times in reports stay behind.

@@ -32,6 +32,7 @@ import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
+import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
 import java.time.Duration;
@@ -454,6 +455,13 @@ final class Scene {
       agent.flush();
       unsent.replaceAll(
           batch -> FinishedBatch.withClockError(batch, (int) (error.toNanos() / 1_000)));
+    }
+
+    /** Its next batch says that cluster time has just stood still for this long. */
+    void seesStandstill(Duration time) {
+      agent.flush();
+      var standstill = new Notice.Standstill(now, now, time.toNanos() / 1_000);
+      unsent.set(0, FinishedBatch.withNotice(unsent.get(0), standstill));
     }
 
     void takePlan() {

@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a batch says about itself. Times are microseconds of cluster time.
@@ -73,6 +74,11 @@ public record BatchHeader(
 
   BatchHeader withWatermark(long time) {
     return with(time, clockErrorMicros, notices);
+  }
+
+  BatchHeader withNotice(Notice more) {
+    return with(
+        watermark, clockErrorMicros, Stream.concat(notices.stream(), Stream.of(more)).toList());
   }
 
   /** For an index, which keeps a header for minutes. Only the slice's linker needs the rest. */

@@ -52,6 +52,10 @@ public final class FinishedBatch {
     return withHeader(batch, old -> old.withWatermark(time));
   }
 
+  public static byte[] withNotice(byte[] batch, Notice more) {
+    return withHeader(batch, old -> old.withNotice(more));
+  }
+
   private static byte[] withHeader(byte[] batch, UnaryOperator<BatchHeader> change) {
     ByteReader in = new ByteReader(batch);
     BatchHeader old = BatchHeader.read(in);

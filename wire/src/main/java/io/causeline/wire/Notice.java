@@ -97,6 +97,12 @@ public sealed interface Notice {
     }
   }
 
+  /**
+   * Cluster time stood still for up to {@code micros} between these two times, while this node's
+   * clock ran on. Events on either side were that much further apart than their clocks say.
+   */
+  record Standstill(long from, long to, long micros) implements Notice {}
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -135,6 +141,8 @@ public sealed interface Notice {
       out.int8(6);
     } else if (notice instanceof Peer peer) {
       out.int8(24).text(peer.name()).varint(peer.change().ordinal()).varint(peer.at());
+    } else if (notice instanceof Standstill still) {
+      out.int8(25).varint(still.from()).varint(still.to()).varint(still.micros());
     } else if (notice instanceof OwnNames names) {
       out.int8(16).varint(names.codes().size());
       names.codes().forEach(out::int64);
@@ -155,6 +163,7 @@ public sealed interface Notice {
       case 9 -> new Associated(NodeRanges.read(in));
       case 16 -> new OwnNames(in.list(ByteReader::int64));
       case 24 -> new Peer(in.text(), in.oneOf(Peer.Change.values()), in.varint());
+      case 25 -> new Standstill(in.varint(), in.varint(), in.varint());
       default -> throw new WireException("unknown notice");
     };
   }

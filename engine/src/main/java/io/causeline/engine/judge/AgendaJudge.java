@@ -174,9 +174,10 @@ final class AgendaJudge {
     int earlier = item.isBackward ? event : trigger;
     int later = item.isBackward ? trigger : event;
     long apart = row.clock(later) - row.clock(earlier);
+    long uncounted = key.coverage.standstills.between(row.clock(earlier), row.clock(later));
     return apart >= 0
         && row.id(event) != row.id(trigger)
-        && apart + worstSkew <= item.within
+        && apart + uncounted + worstSkew <= item.within
         && (item.isCausal
             ? witnesses.showCause(earlier, later, null)
             : witnesses.showOrder(earlier, later, null))

@@ -86,7 +86,7 @@ final class BusyKeySearch {
     }
     if (order.answer() == Answer.YES
         && matches == Answer.YES
-        && apart <= within - skew
+        && apart + key.coverage.standstills.between(record.clock, trial.clock) <= within - skew
         && check.isHeldByOneEvent) {
       heldAt = Math.max(record.clock, trial.clock);
       return true;

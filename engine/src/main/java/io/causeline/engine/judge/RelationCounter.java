@@ -375,8 +375,9 @@ final class RelationCounter {
     long clock = row.clock(cell);
     if (check.hasTime) {
       long excess = Math.abs(clock - trial.clock) - check.clause.withinMicros();
-      long skew = excess <= -trial.skew ? trial.skew : orders.skewBetween(cell, trial.cell);
-      return excess <= -skew || excess > skew
+      long atMost = excess + key.coverage.standstills.between(clock, trial.clock);
+      long skew = atMost <= -trial.skew ? trial.skew : orders.skewBetween(cell, trial.cell);
+      return atMost <= -skew || excess > skew
           ? Answer.of(excess <= 0)
           : unsure(Answer.UNKNOWN, Doubt.CLOCK);
     }

@@ -43,6 +43,7 @@ public final class Coverage {
 
   public final ClockErrors clocks;
   public final NodeClocks nodeClocks;
+  public final Standstills standstills;
 
   private final KnownLosses known;
   private final int viewer;
@@ -56,6 +57,7 @@ public final class Coverage {
     this.viewer = viewer;
     clocks = known.clocks;
     nodeClocks = known.nodeClocks;
+    standstills = known.standstills;
   }
 
   /** Takes what a slice's outline says. */
@@ -82,6 +84,10 @@ public final class Coverage {
             known.idSchemes.computeIfAbsent(announcement.number(), unused -> new long[] {from, to});
         span[0] = Math.min(span[0], from);
         span[1] = Math.max(span[1], to);
+      }
+      case STANDSTILL -> {
+        long skew = clocks.skewSince(from);
+        standstills.add(Math.max(0, from - skew), to + skew, announcement.number());
       }
       case PLAN_USED -> notePlanUsed(announcement);
       case UNREADABLE_KEY, UNRECORDED -> {

@@ -15,6 +15,7 @@ final class KnownLosses {
   final LossStore losses = new LossStore();
   final ClockErrors clocks = new ClockErrors();
   final NodeClocks nodeClocks = new NodeClocks(clocks);
+  final Standstills standstills = new Standstills();
   final TiedNodes ties = new TiedNodes();
   final CutOffNodes cutOffNodes = new CutOffNodes(ties);
   final Clusters clusters = new Clusters();

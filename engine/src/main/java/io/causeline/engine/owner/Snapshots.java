@@ -22,7 +22,9 @@ import java.util.function.BiConsumer;
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
   /** Each earlier format must still be read, here or by {@link OldCheckpoints}. */
-  static final int FORMAT_VERSION = 15;
+  static final int FORMAT_VERSION = 16;
+
+  private static final int FORMAT_WITHOUT_STANDSTILLS = 15;
 
   /** It lacks the times of the unchecked triggers. */
   static final int FORMAT_OF_0_6_0 = 14;
@@ -70,6 +72,7 @@ final class Snapshots {
     out.int64(follows).int64(mark).varint(plan.edition().version());
     pass.writePosition(out);
     pass.scope.coverage.write(out);
+    pass.scope.coverage.standstills.write(out);
     // Each version of the rules brings types of its own, so only those in use are named.
     var used = new RowSurvey(plan.slots().size());
     ByteWriter rows = ByteWriter.paged();
@@ -144,7 +147,7 @@ final class Snapshots {
 
   private static Head readHead(ByteReader in, int partition) {
     int format = in.count();
-    if ((format != FORMAT_VERSION && format != FORMAT_OF_0_6_0) || in.count() != partition) {
+    if (format < FORMAT_OF_0_6_0 || format > FORMAT_VERSION || in.count() != partition) {
       throw new WireException(
           "this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
     }
@@ -156,6 +159,14 @@ final class Snapshots {
         in.varint(),
         in.varint(),
         in.int8() != 0,
-        Coverage.read(in));
+        readCoverage(in, format));
+  }
+
+  private static Coverage readCoverage(ByteReader in, int format) {
+    Coverage coverage = Coverage.read(in);
+    if (format > FORMAT_WITHOUT_STANDSTILLS) {
+      coverage.standstills.read(in);
+    }
+    return coverage;
   }
 }

@@ -112,7 +112,9 @@ public record Announcement(
     /** So many records may be events of the subject's slot, and the slice had no room for them. */
     NO_ROOM,
     /** The node's batch has come, but all its records of this time are lost. */
-    ABSENT
+    ABSENT,
+    /** Cluster time stood still for up to so many microseconds in this time. */
+    STANDSTILL
   }
 
   /** One that tells of no missing or lost records. */

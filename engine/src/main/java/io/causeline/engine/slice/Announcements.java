@@ -8,8 +8,10 @@ import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,8 @@ final class Announcements {
   private final List<Announcement> single = new ArrayList<>();
   private final Map<Subject, Span> spans = new LinkedHashMap<>();
   private final Map<Integer, Span> ranOn = new LinkedHashMap<>();
+  private final Int2LongOpenHashMap stoodStillByNode = new Int2LongOpenHashMap(0);
+  private final Span stoodStill = new Span();
   private final LongArrayList unknownCauses = new LongArrayList();
   private final TieAnnouncements ties = new TieAnnouncements();
 
@@ -118,6 +122,9 @@ final class Announcements {
     for (Notice notice : header.notices()) {
       if (notice instanceof Notice.Loss loss) {
         add(Announcement.of(node, loss));
+      } else if (notice instanceof Notice.Standstill still) {
+        stoodStillByNode.addTo(node, still.micros());
+        stoodStill.widen(still.from()).widen(still.to());
       } else if (notice instanceof Notice.CanPersist) {
         add(Announcement.of(Announcement.Kind.CAN_PERSIST, node, 0, 0));
       } else if (notice instanceof Notice.OwnNames names) {
@@ -150,6 +157,20 @@ final class Announcements {
     journals.addTo(all);
     crossings.addTo(all);
     ties.addTo(all);
+    if (!stoodStillByNode.isEmpty()) {
+      // All nodes see the same standstill.
+      long micros = Collections.max(stoodStillByNode.values());
+      all.add(
+          new Announcement(
+              Announcement.Kind.STANDSTILL,
+              0,
+              stoodStill.from,
+              stoodStill.to,
+              "",
+              "",
+              micros,
+              List.of()));
+    }
     ranOn.forEach(
         (node, span) ->
             all.add(

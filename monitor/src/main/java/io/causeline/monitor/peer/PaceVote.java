@@ -7,8 +7,8 @@ import java.util.stream.DoubleStream;
 /**
  * Finds the pace of most monitors' monotonic clocks, so that a slewed one cannot stretch a window.
  * Each clock has a lead over the common pace, and the median lead is what that pace must make up.
- * After a freeze of this machine, it makes up what two peers lead by, since the rest may have shared
- * it. Times are in microseconds. See journal/decisions/pace-of-cluster-time.md.
+ * After a freeze of this machine, it makes up what two peers lead by, since the rest may have
+ * shared it. Times are in microseconds. See journal/decisions/pace-of-cluster-time.md.
  */
 final class PaceVote {
   /** Leads fade and have a limit, so that a clock which was slewed earlier gets its vote back. */

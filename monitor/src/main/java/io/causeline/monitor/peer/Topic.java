@@ -23,7 +23,7 @@ public enum Topic {
   /** The work that has run away on any monitor, as far as the sender knows. */
   WARNINGS;
 
-  public static final int PROTOCOL_VERSION = 9;
+  public static final int PROTOCOL_VERSION = 10;
 
   private static final Topic[] ALL = values();
 

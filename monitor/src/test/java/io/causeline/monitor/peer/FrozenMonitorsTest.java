@@ -28,6 +28,7 @@ class FrozenMonitorsTest {
     long monotonic;
     final ClusterClock clock = new ClusterClock(() -> monotonic);
     long microsPerMilli = 1_000;
+    boolean paused;
 
     Machine(int number) {
       this.number = number;
@@ -80,6 +81,10 @@ class FrozenMonitorsTest {
     run(500);
     for (int freeze = 0; freeze < 30; freeze++) {
       freeze(machines.subList(0, frozen), millis);
+      // A machine's processes resume a little after its clock.
+      machines.subList(0, frozen).forEach(it -> it.paused = true);
+      run(30);
+      machines.forEach(it -> it.paused = false);
       run(rest);
     }
     run(2_000);
@@ -129,7 +134,8 @@ class FrozenMonitorsTest {
   }
 
   private void run(int millis) {
-    List<Machine> awake = machines.stream().filter(it -> it.microsPerMilli > 0).toList();
+    List<Machine> awake =
+        machines.stream().filter(it -> it.microsPerMilli > 0 && !it.paused).toList();
     for (int milli = 0; milli < millis; milli++) {
       trueTime += 1_000;
       awake.forEach(it -> it.monotonic += it.microsPerMilli);

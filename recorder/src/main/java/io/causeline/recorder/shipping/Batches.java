@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipping;
 
+import io.causeline.wire.Notice;
+
 /** The batches that an {@link Uplink} can send, by number. */
 interface Batches {
   /** The first batch that is still here. */
@@ -18,4 +20,7 @@ interface Batches {
 
   /** Lets the batches state a smaller clock error. One that stays too large is still true. */
   default void narrowClockError(Hindsight hindsight) {}
+
+  /** Has a batch that is yet to be sent tell of a standstill. Times from a tape need none. */
+  default void tell(long batch, Notice.Standstill standstill) {}
 }

@@ -2,6 +2,7 @@ package io.causeline.recorder.shipping;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.protocol.AgentMessage;
 import java.util.ArrayDeque;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures a node's clock, and says which batches may leave. A frozen machine's clock stands still,
  * and only a monitor can tell. So a batch waits for the answer to a ping that was sent after the
- * batch was made, and if that answer shows a jump, the batch states it as its clock's error.
+ * batch was made, and if that answer shows a jump, the batch states it as its clock's error. If
+ * cluster time may have stood still, the batch waits until that is known, so as to tell of it.
  */
 final class Pings {
   private static final long PING_EVERY = MILLISECONDS.toNanos(250);
@@ -22,6 +24,11 @@ final class Pings {
 
   private final Batches spool;
   private final Deque<Sent> unanswered = new ArrayDeque<>();
+  private StandstillWatch watch = new StandstillWatch();
+
+  /** The number after the last batch whose ping is answered. */
+  private long answeredFor;
+
   private long confirmed;
   private long pingAt;
 
@@ -50,12 +57,14 @@ final class Pings {
 
   /** Starts again for a node whose batches count from 0. */
   void reset() {
+    answeredFor = 0;
     confirmed = 0;
+    watch = new StandstillWatch();
   }
 
   /** Returns a ping if one is due, which the caller must send at once. */
   AgentMessage.@Nullable Ping due(MeasuredClock clock, long now) {
-    long asked = unanswered.isEmpty() ? confirmed : unanswered.getLast().confirms();
+    long asked = unanswered.isEmpty() ? answeredFor : unanswered.getLast().confirms();
     if ((asked == spool.next() || waitsForNext(asked)) && now - pingAt < 0) {
       return null;
     }
@@ -75,17 +84,23 @@ final class Pings {
   }
 
   void answered(AgentMessage.Pong pong, MeasuredClock clock, long now) {
-    int jump = clock.sample(pong.nonce(), clock.localNanos(), pong.time(), pong.error());
+    long received = clock.localNanos();
+    int jump = clock.sample(pong.nonce(), received, pong.time(), pong.error());
     if (jump > 0) {
-      spool.widenClockError(confirmed, jump);
+      spool.widenClockError(answeredFor, jump);
     }
     Hindsight hindsight = clock.hindsight();
     if (hindsight != null) {
       spool.narrowClockError(hindsight);
     }
-    while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
-      confirmed = unanswered.removeFirst().confirms();
+    Notice.Standstill standstill = watch.sample(pong.nonce(), received, pong.time(), pong.error());
+    if (standstill != null) {
+      spool.tell(confirmed, standstill);
     }
+    while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
+      answeredFor = unanswered.removeFirst().confirms();
+    }
+    confirmed = watch.isUndecided() ? confirmed : answeredFor;
     pingAt = isSettled(clock) ? pingAt : now;
   }
 }

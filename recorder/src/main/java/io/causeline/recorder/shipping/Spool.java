@@ -2,6 +2,7 @@ package io.causeline.recorder.shipping;
 
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.Notice;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,6 +23,8 @@ public final class Spool implements Batches {
   /** The batches from one number up to another were made by a clock that was off by this much. */
   private record Jump(long from, long until, int micros) {}
 
+  private record Told(long batch, Notice.Standstill standstill) {}
+
   private final ByteBuffer bytes;
 
   /** Where each batch begins, counted from the first byte ever added. */
@@ -29,6 +32,7 @@ public final class Spool implements Batches {
 
   private final Deque<Jump> jumps = new ArrayDeque<>();
   private final Deque<Hindsight> hindsights = new ArrayDeque<>();
+  private final Deque<Told> standstills = new ArrayDeque<>();
   private long oldest;
   private long next;
   private long end;
@@ -61,6 +65,7 @@ public final class Spool implements Batches {
   void clear() {
     jumps.clear();
     hindsights.clear();
+    standstills.clear();
     oldest = 0;
     next = 0;
   }
@@ -98,6 +103,11 @@ public final class Spool implements Batches {
         batch = FinishedBatch.withClockError(batch, jump.micros());
       }
     }
+    for (Told told : standstills) {
+      if (number == told.batch()) {
+        batch = FinishedBatch.withNotice(batch, told.standstill());
+      }
+    }
     return batch;
   }
 
@@ -113,6 +123,13 @@ public final class Spool implements Batches {
       hindsights.removeFirst();
     }
     hindsights.addLast(hindsight);
+  }
+
+  @Override
+  public void tell(long batch, Notice.Standstill standstill) {
+    standstills.removeIf(told -> told.batch() < oldest);
+    // A spool that overflows may drop its oldest batch before it has left.
+    standstills.addLast(new Told(batch < oldest ? next : batch, standstill));
   }
 
   /** Whether one more batch of this length would push none out. */
