@@ -9,4 +9,6 @@
 **What was tried.** The fix of [dialect-6](dialect-6-streamed-answer.md), for every response. That passed the find. But a later request's streamed body on the same connection then came after every earlier route,
 which hid 6 races of 6 (idiom-1). That is the commoner case, so it was undone. The connection's end, and not its stream, would have to follow the routes.
 
-**State.** Open. `lab/finds/run dialect-6b` shows it.
+**Fix.** The connection follows every route again, now that [no body follows the connection](../../decisions/a-response-is-its-own-actor.md).
+
+**Tests.** The scenes `http` and `httpFlow` of `OrderIT`, and `lab/finds/run dialect-6b idiom-1c`.

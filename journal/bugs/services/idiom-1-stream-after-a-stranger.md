@@ -6,6 +6,6 @@
 
 **Cause.** Read from the code. `RequestHandling.leave` puts a connection's interpreter after each of its routes. A body's stages run in that interpreter, and a new connection follows the closed ones.
 
-**Fix.** dialect-6b's fix is undone. That leaves [idiom-1b](idiom-1b-two-streamed-responses.md).
+**Fix.** dialect-6b's fix was undone. That left [idiom-1b](idiom-1b-two-streamed-responses.md), whose fix removed the cause of both.
 
 **Test.** `lab/finds/run idiom-1`.

@@ -6,7 +6,8 @@
 
 **Cause.** Read from the code. That fix puts the connection's whole interpreter after the route, and not only the one body.
 
-**Why that fix stays.** Undoing it gives false reports within a single correct request. This needs a race between two requests, and routes that answered later always had it.
-A body cannot be ordered by itself while [the contract](../../../docs/semantics.md) makes an interpreter one actor.
+**A wrong guess.** We held that a body cannot be ordered by itself, since the contract makes an interpreter one actor. But it also says that a connection orders nothing, and a body has an interpreter of its own, inside the connection's actor.
 
-**State.** Open. `lab/finds/run idiom-1b` shows it.
+**Fix.** [Each body is recorded as an actor](../../decisions/a-response-is-its-own-actor.md), which comes after its own route. The same holds for routes that answer later, HTTP/2 and WebSockets.
+
+**Tests.** The scenes `http` and `httpFlow` of `OrderIT`, and `lab/finds/run idiom-1b`. `idiom-1c` crosses ten kinds of response with four ways to serve them, and allows no gap.

@@ -80,6 +80,13 @@ final class HttpScenes(shared: Shared) {
     Claims.notBefore(fifth, uploaded)
     val (ofRoute, ofBody) = get(server, "streamed")
     Claims.before(ofRoute, ofBody)
-    Claims.notBefore(ofRoute, get(server, "plain")._1)
+    val (ofWhole, _) = get(server, "plain")
+    Claims.notBefore(ofRoute, ofWhole)
+    val (_, ofNextBody) = get(server, "streamed")
+    Seq(second, ofRoute, ofBody, ofWhole).foreach(Claims.notBefore(_, ofNextBody))
+    val (last, _) = get(server, "plain")
+    Await.result(server.terminate(patience), patience)
+    val terminated = mark()
+    Seq(ofNextBody, last).foreach(Claims.before(_, terminated))
   }
 }

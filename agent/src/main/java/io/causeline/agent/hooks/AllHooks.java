@@ -33,6 +33,7 @@ public final class AllHooks {
           SourceHooks.class,
           ElementHooks.class,
           HttpHooks.class,
+          BodyHooks.class,
           JdkClientHooks.class,
           JdkServerHooks.class,
           GuavaHooks.class,

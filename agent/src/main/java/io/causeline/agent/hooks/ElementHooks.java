@@ -7,6 +7,7 @@ import io.causeline.agent.trace.services.Queries;
 import io.causeline.agent.trace.streams.BufferedElements;
 import io.causeline.agent.trace.streams.Interpreter;
 import io.causeline.agent.trace.streams.ReadySources;
+import io.causeline.agent.trace.streams.ResponseBody;
 import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.streams.StreamPart.Port;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ElementHooks {
   private static final String INTERPRETER = "stream.impl.fusing.GraphInterpreter";
-  private static final String SHELL = "stream.impl.fusing.GraphInterpreterShell";
   private static final String ACTOR = "stream.impl.fusing.ActorGraphInterpreter";
   private static final String STAGE = "stream.stage.GraphStageLogic";
   private static final String EMITTING = STAGE + "$EmittingSingle";
@@ -191,14 +191,7 @@ public final class ElementHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) StreamPart shell) {
       StreamActor.queue(shell);
-    }
-  }
-
-  @Hook(in = SHELL, method = "init")
-  public static final class StartShell {
-    @OnMethodEnter
-    public static void enter(@This StreamPart shell) {
-      StreamActor.expect(shell);
+      ResponseBody.adopt(shell);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
@@ -12,6 +13,7 @@ import io.causeline.agent.trace.services.Library;
 import io.causeline.agent.trace.services.PooledRequest;
 import io.causeline.agent.trace.services.RequestHandling;
 import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.ResponseBody;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -84,8 +86,7 @@ public final class HttpHooks {
       if (!Frames.current().top().takeUntouchedRequest()) {
         return null;
       }
-      HttpConnection connection = Interpreter.knownConnection(arguments[arguments.length - 1]);
-      return new RequestHandling(connection == null ? null : connection.takeStamp(), false);
+      return RequestHandling.ofFlow(arguments[arguments.length - 1]);
     }
   }
 
@@ -207,8 +208,7 @@ public final class HttpHooks {
     @OnMethodEnter
     public static void enter(@This Object stage, @Argument(0) Object stream)
         throws ReflectiveOperationException {
-      Objects.requireNonNull(Interpreter.runningConnection(stream))
-          .writeHeaders(stage, (Integer) Reflect.call(stream, "streamId"));
+      Objects.requireNonNull(Interpreter.runningConnection(stream)).writeHeaders(stage, stream);
     }
   }
 
@@ -245,7 +245,7 @@ public final class HttpHooks {
             Framework.isA(port.getClass(), OUTLET)
                 ? connection.incomingBody(stage, name)
                 : connection.outgoingBody(stage, name));
-        holdInCanceller(port, Calls.heldBy(port));
+        holdInCanceller(port, port.causelineHeld());
       }
     }
   }
@@ -271,8 +271,8 @@ public final class HttpHooks {
   /**
    * Gives a body's call to the object through which it is cancelled, or takes it away at its end.
    */
-  private static void holdInCanceller(Holder port, @Nullable Call call) {
-    if (Calls.heldBy(port) != null) {
+  private static void holdInCanceller(Holder port, @Nullable Object call) {
+    if (port.causelineHeld() instanceof Call || port.causelineHeld() instanceof ResponseBody) {
       Object canceller =
           Framework.isA(port.getClass(), OUTLET)
               ? Reflect.call(port, "source", "externalCallback")
@@ -312,6 +312,9 @@ public final class HttpHooks {
       if (sink.causelineHeld() instanceof Call call) {
         sink.causelineHold(null);
         call.read();
+      } else if (sink.causelineHeld() instanceof ResponseBody body) {
+        sink.causelineHold(null);
+        body.cancel((Carrier) sink);
       }
     }
   }

@@ -4,6 +4,7 @@ import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.streams.ServedConnection;
 import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.streams.StreamStage;
@@ -255,7 +256,7 @@ public final class StreamHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object event) {
       // Only the actors of streams that are not followed, such as Artery's, run in no frame.
-      if (Frames.isThreadIdle()) {
+      if (Frames.isThreadIdle() || ServedConnection.passBetweenParts(event)) {
         return;
       }
       HandOvers.giveUnlessInStep(event);

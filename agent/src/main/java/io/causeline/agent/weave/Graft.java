@@ -95,6 +95,7 @@ enum Graft {
   CALL(
       Holder.class,
       "stream.impl.fusing.GraphInterpreter",
+      "stream.impl.fusing.GraphInterpreterShell",
       "stream.stage.GraphStageLogic$SubSinkInlet",
       "stream.stage.GraphStageLogic$SubSourceOutlet",
       "stream.stage.GraphStageLogic$ConcurrentAsyncCallback",

@@ -11,6 +11,7 @@ import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.agent.trace.streams.ServedConnection;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
@@ -24,7 +25,8 @@ public final class Arrivals {
   @DontInline
   public static Frame receive(ActorHolder actorCell, Parcel envelope) {
     TracedActor held = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
-    TracedActor traced = Routing.takerOf(held, envelope.causelineMessage());
+    TracedActor traced =
+        Routing.takerOf(ServedConnection.takerOf(held, envelope), envelope.causelineMessage());
     StoreRequests.stampAnswer(traced, envelope);
     Frames stack = Frames.current();
     Frame outer = stack.top();

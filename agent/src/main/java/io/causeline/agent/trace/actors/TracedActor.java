@@ -8,6 +8,7 @@ import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.streams.ServedConnection;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
@@ -147,7 +148,20 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     // A pool makes its routees on the thread of whoever spawns the pool.
     entity = parent != null && candidate != null && parent.isParentOf(self) ? candidate : null;
     Absences.spawn(spawning, self);
+    ServedConnection.noteSpawn(parent, this);
     spawning.send(BuiltIn.SPAWN, this);
+  }
+
+  private TracedActor(TracedActor whole) {
+    self = whole.self;
+    entity = null;
+    started = true;
+    become(Role.OPAQUE, whole.defaultType);
+  }
+
+  /** Another actor under this one's name, for a part of its stream that has an order of its own. */
+  public TracedActor newPart() {
+    return new TracedActor(this);
   }
 
   /** Reliable delivery's controller stands in for an entity as a backoff supervisor does. */

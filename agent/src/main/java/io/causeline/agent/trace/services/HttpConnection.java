@@ -8,6 +8,8 @@ import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.services.Call.Protocol;
+import io.causeline.agent.trace.streams.ResponseBody;
+import io.causeline.agent.trace.streams.ServedConnection;
 import io.causeline.recorder.CallStamps;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -142,7 +144,11 @@ public final class HttpConnection {
     handled = null;
     openRequests = Math.max(0, openRequests - 1);
     lastHeaders = null;
-    if (served != null && !(hasHandler && known != null && known.refersTo(response))) {
+    ServedConnection connection = ServedConnection.running();
+    boolean isHandlers =
+        (connection != null && connection.render(response, hasHandler))
+            || (known != null && known.refersTo(response));
+    if (served != null && !(hasHandler && isHandlers)) {
       served.write();
     }
   }
@@ -169,11 +175,14 @@ public final class HttpConnection {
   }
 
   /** Either end of HTTP/2 is about to send a stream's headers. A server always has a handler. */
-  public void writeHeaders(Object stage, int id) {
+  public void writeHeaders(Object stage, Object stream) {
+    ServedConnection connection = ServedConnection.running();
     if (!isServer(stage)) {
       Call call = Call.madeSince(Protocol.HTTP, null, Node.recorder().now());
       call.write();
-      keep(new Http2Stream(stage, id, call));
+      keep(new Http2Stream(stage, (Integer) Reflect.call(stream, "streamId"), call));
+    } else if (connection != null) {
+      connection.renderHttp2(stream);
     }
   }
 
@@ -198,8 +207,22 @@ public final class HttpConnection {
     return callOf(stage, outlet, HTTP2_INCOMING);
   }
 
-  /** The same for a body that goes into a new inlet. A client concatenates its requests. */
-  public @Nullable Call outgoingBody(Object stage, String inlet) {
+  /**
+   * The same for a new inlet, or the {@link ResponseBody} that records that call's parts itself.
+   */
+  public @Nullable Object outgoingBody(Object stage, String inlet) {
+    Call call = outgoingCall(stage, inlet);
+    ServedConnection connection = ServedConnection.running();
+    ResponseBody body = connection == null ? null : connection.next();
+    if (body == null) {
+      return call;
+    }
+    body.sendIn(call);
+    return body;
+  }
+
+  /** A client concatenates its requests. */
+  private @Nullable Call outgoingCall(Object stage, String inlet) {
     if (inlet.equals("RenderingSink")) {
       return served;
     }

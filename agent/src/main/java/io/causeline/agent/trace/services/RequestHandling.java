@@ -8,6 +8,7 @@ import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.ServedConnection;
 import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Waits;
@@ -31,8 +32,8 @@ public final class RequestHandling {
   private final boolean isLast;
   private @Nullable HttpConnection connection;
 
-  /** Whether the response's body is a stream, whose stages run in the connection's actor. */
-  private boolean streamsBody;
+  /** Null if the server is no stream, or the application's own stages get the response first. */
+  private @Nullable ServedConnection served;
 
   /**
    * Starts the run.
@@ -56,9 +57,22 @@ public final class RequestHandling {
       stamp = stamp == null ? connection.takeStamp() : stamp;
       connection.noteHandler();
     }
+    ServedConnection served = ServedConnection.calling();
     RequestHandling run = new RequestHandling(stamp, true);
     run.connection = connection;
+    run.served = served;
     return new Object[] {bare, run};
+  }
+
+  /** Starts on a request that has reached a route, which is served as a flow. */
+  public static RequestHandling ofFlow(Object request) throws ReflectiveOperationException {
+    HttpConnection connection = Interpreter.knownConnection(request);
+    ServedConnection served =
+        Interpreter.runsLastRoute(request) ? ServedConnection.calling() : null;
+    RequestHandling run =
+        new RequestHandling(connection == null ? null : connection.takeStamp(), false);
+    run.served = served;
+    return run;
   }
 
   /**
@@ -90,14 +104,16 @@ public final class RequestHandling {
   private void leave() {
     Completion past;
     try {
-      past = !isLast || streamsBody ? frame.pastSoFar() : null;
+      past = !isLast || served != null ? frame.pastSoFar() : null;
     } finally {
       Frame.leave(frame);
     }
-    StreamActor stream = past == null ? null : StreamActor.running();
-    if (past != null && stream != null) {
+    if (past != null) {
       Waits.follow(Frames.current().top(), past);
-      stream.addCause(past);
+      StreamActor stream = StreamActor.running();
+      if (stream != null && served == null) {
+        stream.addCause(past);
+      }
     }
   }
 
@@ -130,16 +146,15 @@ public final class RequestHandling {
     if (response != null && connection != null) {
       connection.noteHandled(response);
     }
-    streamsBody =
-        isLast
-            && response != null
-            && Framework.owns(response.getClass())
-            && !(Boolean) Reflect.call(response, "entity", "isStrict");
+    if (response != null && served != null) {
+      served.answer(response);
+    }
     if (response == null || !stampsResponse()) {
       call.write();
       return null;
     } else if (Framework.owns(response.getClass())) {
-      return StampHeaders.inPekko(response, call.respond(!streamsBody));
+      boolean whole = (Boolean) Reflect.call(response, "entity", "isStrict");
+      return StampHeaders.inPekko(response, call.respond(whole));
     }
     StampHeaders.putInNetty(response, call.respond(StampHeaders.isWholeInNetty(response)));
     return response;

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.services.HttpConnection;
 import io.causeline.agent.trace.services.Loaders;
 import io.causeline.recorder.ElementCauses;
@@ -27,6 +28,10 @@ public final class Interpreter {
 
   /** Notes the stages of a stream that starts. Artery's run in no recorded actor. */
   public static void start(Holder interpreter, Object[] stages) {
+    StreamActor actor = StreamActor.running();
+    if (actor != null && StreamSources.anyListens(stages)) {
+      actor.binding = Frames.current().top().pastSoFar();
+    }
     if (Frames.current().top().mode == Frame.Mode.ACTOR && StreamSources.anyIsOutside(stages)) {
       Interpreter started = of(interpreter);
       started.fetchesForPlugin = StreamSources.fetchesForPlugin(stages);
@@ -79,6 +84,12 @@ public final class Interpreter {
     return running != null && running.causelineHeld() instanceof Interpreter known
         ? known.connection
         : null;
+  }
+
+  /** Whether the running stage is a route's, and no code of the application's gets its response. */
+  public static boolean runsLastRoute(Object ofFramework) throws ReflectiveOperationException {
+    Holder running = running(ofFramework);
+    return running != null && StreamSources.isLastRoute(Reflect.call(running, "activeStage"));
   }
 
   private static @Nullable Holder running(Object ofFramework) throws ReflectiveOperationException {

@@ -6,11 +6,14 @@ import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.HandOvers;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.ElementRecorder;
+import io.causeline.wire.Stamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,20 @@ import org.jspecify.annotations.Nullable;
  * most one element in hand, which causes whatever the actor does meanwhile.
  */
 public final class StreamActor extends ElementRecorder {
-  private final TracedActor traced;
+  final TracedActor traced;
+
+  /** Null unless it serves a handler's connection, or is one {@link #body} of that. */
+  volatile @Nullable ServedConnection connection;
+
+  @Nullable ResponseBody body;
+
+  /** Its start, if it accepts connections. */
+  @Nullable Completion binding;
+
+  /** The connection's message during which it was last entered with no step, and its turn then. */
+  private long enteredIn = -1;
+
+  private long enteredTurn;
 
   /** Null while no stage can run. */
   private @Nullable Frame frame;
@@ -51,6 +67,51 @@ public final class StreamActor extends ElementRecorder {
       traced.elements = new StreamActor(traced);
     }
     return (StreamActor) traced.elements;
+  }
+
+  static StreamActor ofBody(TracedActor traced, ServedConnection connection, ResponseBody body) {
+    StreamActor actor = new StreamActor(traced);
+    traced.elements = actor;
+    actor.connection = connection;
+    actor.body = body;
+    return actor;
+  }
+
+  synchronized ServedConnection serve() {
+    if (connection == null) {
+      connection = new ServedConnection(this);
+    }
+    return connection;
+  }
+
+  /** Enters a body, for a step that receives the stamp which its actor carries. */
+  Frame enterFirstStep() {
+    Frame own = pushFrame();
+    Node.recorder().step(own.context, traced, BuiltIn.COMPLETION, traced.record, traced.tick);
+    own.activation.reached();
+    return own;
+  }
+
+  /** Enters one part of a connection while another has a message. Only sends cost records. */
+  Frame enterWithNoStep(long message) {
+    Frame own = pushFrame();
+    own.activation.returnTo(traced, BuiltIn.FOR_ELEMENT);
+    own.context.current().head = Stamp.NONE;
+    own.swapTurn(enteredIn == message ? enteredTurn : 0);
+    enteredIn = message;
+    enteredTurn = own.turn();
+    // This names the step that it has reached, for whatever is recorded before its stages run.
+    beginStages();
+    endStages();
+    return own;
+  }
+
+  private Frame pushFrame() {
+    Frame own = Frames.current().next();
+    own.traced = traced;
+    own.causelineCarry(Stamp.NONE, Stamps.NO_PAST, null);
+    own.push(Frame.Mode.ACTOR, Frame.Relays.NOTHING).saveContext();
+    return own;
   }
 
   /** The stage that runs in a frame, if its elements are followed. */

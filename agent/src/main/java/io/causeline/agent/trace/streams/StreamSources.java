@@ -72,6 +72,28 @@ final class StreamSources {
     return false;
   }
 
+  /** Whether a stream accepts connections. */
+  static boolean anyListens(Object[] stages) {
+    for (Object stage : stages) {
+      if (nameOf(stage).startsWith("stream.impl.io.ConnectionSource")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether this stage, and each from there to an HTTP server, runs only HTTP's own functions. */
+  static boolean isLastRoute(Object stage) {
+    String name = nameOf(stage);
+    if (name.startsWith(STAGES + "TerminationWatcher")
+        || (name.startsWith("stream.impl.fusing.Map")
+            && wasGiven(stage, "f", function -> nameOf(function).startsWith("http.")))) {
+      Object[] ports = (Object[]) Reflect.call(stage, "portToConn");
+      return isLastRoute(((StreamPart.Connection) ports[1]).causelineDownstream());
+    }
+    return name.startsWith("http.impl.engine.server.");
+  }
+
   /** Whether a stream only gathers a batch for a journal's plugin, as the JDBC plugin's do. */
   static boolean fetchesForPlugin(Object[] stages) {
     return Stream.of(stages).anyMatch(stage -> nameOf(stage).startsWith("stream.impl.SeqStage"))
