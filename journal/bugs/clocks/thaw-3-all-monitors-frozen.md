@@ -8,7 +8,7 @@
 
 **Fix.** The agent tells of a [standstill](../../decisions/standstills.md), and two events on either side may have been that much further apart. A deadline that this could have passed is a `close-call`.
 
-**Tests.** `StandstillTest`, seen failing, `StandstillWatchTest`, and `lab/finds/run thaw-3`, where the 40 triggers are now unchecked.
+**Tests.** `StandstillTest`, seen failing, `PingsTest`, and `lab/finds/run thaw-3`, where the 40 triggers are now unchecked.
 
 **Cost.** After a step back of its monitor's time, a node's batches wait for about 0.4 s. Checkpoints have format 16, and the monitors' protocol is 10.
 

@@ -25,6 +25,9 @@ public final class MeasuredClock {
   /** In a shorter time between two measurements, the drift is too small to matter. */
   private static final long HINDSIGHT_NANOS_MIN = 60_000_000_000L;
 
+  /** A busy machine's round trips are often slower than its best by less than this. */
+  private static final long VAGUE_NANOS_MIN = 50_000_000;
+
   private final LongSupplier localNanos;
   private long offsetNanos;
 
@@ -38,6 +41,7 @@ public final class MeasuredClock {
   private long offsetBeforeSlew;
   private boolean paceIsVoted = true;
   private int samples;
+  private boolean vague;
   private @Nullable Hindsight hindsight;
 
   /** Null until the time is in use. */
@@ -99,6 +103,7 @@ public final class MeasuredClock {
       long elapsed = receivedNanos - measuredAt;
       long drift = drift(elapsed);
       long apart = Math.max(lowest - highestOffset, lowestOffset - highest);
+      vague = Math.min(highest - highestOffset, lowestOffset - lowest) > drift + VAGUE_NANOS_MIN;
       worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
       slewNanosLeft = Math.max(0, slewNanosLeft - elapsed);
       if (apart > elapsed / DRIFT_DIVISOR && apart <= elapsed / SLEW_DIVISOR) {
@@ -133,6 +138,11 @@ public final class MeasuredClock {
     }
     worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
     return jump == 0 ? 0 : micros(jump);
+  }
+
+  /** Whether the last sample would have fitted as well if this clock had gone far wrong. */
+  boolean wasVague() {
+    return vague;
   }
 
   /** Null unless the last sample came after a long time, and showed neither a jump nor a slew. */

@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
  * and only a monitor can tell. So a batch waits for the answer to a ping that was sent after the
  * batch was made, and if that answer shows a jump, the batch states it as its clock's error. If
  * cluster time may have stood still, the batch waits until that is known, so as to tell of it.
+ * After a vague answer, which could hide a jump, it waits a while for a better one.
  */
 final class Pings {
   private static final long PING_EVERY = MILLISECONDS.toNanos(250);
   private static final int QUICK_PINGS = 4;
+
+  /** A monitor that has caught up after a freeze gives vague answers for a second. */
+  private static final long BETTER_ANSWER_AWAITED = MILLISECONDS.toNanos(1100);
 
   /** A ping on its way, and the number after the last batch that its answer confirms. */
   private record Sent(long nonce, long confirms) {}
@@ -30,6 +34,13 @@ final class Pings {
   private long answeredFor;
 
   private long confirmed;
+
+  /** No batch from this one on has left, so each can still be changed. */
+  private long offered;
+
+  private boolean vague;
+  private long vagueSince;
+  private boolean holdsBack;
   private long pingAt;
 
   Pings(Batches spool) {
@@ -46,6 +57,11 @@ final class Pings {
     return confirmed;
   }
 
+  /** Whether batches wait for a further answer, although their own has come. */
+  boolean holdsBack() {
+    return holdsBack;
+  }
+
   boolean isWaiting() {
     return !unanswered.isEmpty();
   }
@@ -59,11 +75,16 @@ final class Pings {
   void reset() {
     answeredFor = 0;
     confirmed = 0;
+    offered = 0;
     watch = new StandstillWatch();
   }
 
-  /** Returns a ping if one is due, which the caller must send at once. */
+  /**
+   * Returns a ping if one is due, which the caller must send at once. Call it before any batch
+   * leaves.
+   */
   AgentMessage.@Nullable Ping due(MeasuredClock clock, long now) {
+    offered = confirmed;
     long asked = unanswered.isEmpty() ? answeredFor : unanswered.getLast().confirms();
     if ((asked == spool.next() || waitsForNext(asked)) && now - pingAt < 0) {
       return null;
@@ -86,21 +107,26 @@ final class Pings {
   void answered(AgentMessage.Pong pong, MeasuredClock clock, long now) {
     long received = clock.localNanos();
     int jump = clock.sample(pong.nonce(), received, pong.time(), pong.error());
-    if (jump > 0) {
-      spool.widenClockError(answeredFor, jump);
+    Notice.Standstill standstill =
+        watch.sample(pong.nonce(), received, pong.time(), pong.error(), clock.aheadMicros());
+    int doubt = Math.max(jump, watch.disputedMicros(clock.aheadMicros()));
+    if (doubt > 0) {
+      spool.widenClockError(offered, doubt);
+    }
+    if (standstill != null) {
+      spool.tell(offered, standstill);
     }
     Hindsight hindsight = clock.hindsight();
     if (hindsight != null) {
       spool.narrowClockError(hindsight);
     }
-    Notice.Standstill standstill = watch.sample(pong.nonce(), received, pong.time(), pong.error());
-    if (standstill != null) {
-      spool.tell(confirmed, standstill);
-    }
     while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
       answeredFor = unanswered.removeFirst().confirms();
     }
-    confirmed = watch.isUndecided() ? confirmed : answeredFor;
+    vagueSince = vague ? vagueSince : received;
+    vague = clock.wasVague();
+    holdsBack = watch.isUndecided() || (vague && received - vagueSince < BETTER_ANSWER_AWAITED);
+    confirmed = holdsBack ? confirmed : answeredFor;
     pingAt = isSettled(clock) ? pingAt : now;
   }
 }

@@ -360,7 +360,7 @@ final class Uplink {
     if (!welcomed) {
       return;
     }
-    if (acked == spool.next() - 1) {
+    if (acked == (pings.holdsBack() ? pings.confirmed() : spool.next()) - 1) {
       progressAt = now;
     } else if (now - progressAt > UNACKED_MAX * slowdown) {
       throw new IOException("it acknowledges nothing");

@@ -2,6 +2,8 @@ package io.causeline.recorder.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.ring.Segment;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Notice.Standstill;
@@ -16,7 +18,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node's pings and batches, beside a monitor that answers within a millisecond while it runs. */
-class StandstillWatchTest {
+class PingsTest {
+  private record Answer(int arrivesAt, AgentMessage.Pong pong) {}
+
   private final Spool spool = new Spool(Spool.BYTES_MIN);
   private final Pings pings = new Pings(spool);
   private final BatchWriter writer = new BatchWriter(1);
@@ -25,13 +29,22 @@ class StandstillWatchTest {
   private long localNanos;
   private long clusterMicros = 1_800_000_000_000_000L;
   private final MeasuredClock clock = new MeasuredClock(() -> localNanos, clusterMicros);
+  private final Queue<Answer> answers = new ArrayDeque<>();
+  private final List<Long> wrongBy = new ArrayList<>();
   private int millis;
+  private int delayMillis;
+  private int answersFrom;
+  private long staleMicros;
+  private int misdated;
+  private int lastError;
   private long sent;
   private long firstToldAt;
 
-  StandstillWatchTest() {
+  PingsTest() {
     pings.connected(localNanos);
-    run(1_000);
+    run(10);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    run(990);
   }
 
   @ParameterizedTest
@@ -71,6 +84,59 @@ class StandstillWatchTest {
     assertThat(told).isEmpty();
   }
 
+  /** The answers come together, one by one, or so that the first seems to have been quick. */
+  @ParameterizedTest
+  @CsvSource({"700, 0", "1000, 600", "500, 0"})
+  void slowAnswersDoNotVouchForAFrozenNode(int slowFor, int delay) {
+    for (int phase = 0; phase < 200; phase += 20) {
+      run(3_000 + phase);
+      clusterMicros += 400_000;
+      delayMillis = delay;
+      answersFrom = delay == 0 ? millis + slowFor : 0;
+      run(slowFor);
+      delayMillis = 0;
+    }
+    run(3_000);
+
+    assertThat(misdated).isZero();
+    assertThat(told).isEmpty();
+  }
+
+  /** The open find tide-1-lasting. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void norDoAnswersThatStaySlow() {
+    slowAnswersDoNotVouchForAFrozenNode(5_000, 600);
+  }
+
+  @Test
+  void slowAnswersAloneCostNoAccuracyAndOnlyOneWait() {
+    delayMillis = 600;
+    run(5_000);
+
+    assertThat(spool.next() - sent).isLessThan(10);
+    assertThat(lastError).isLessThan(10_000);
+  }
+
+  @Test
+  void oneMonitorsStepBackIsInDoubtUntilItsPeersMustHaveBeenHeard() {
+    staleMicros = 300_000;
+    run(1_200);
+    staleMicros = 0;
+    run(500);
+
+    assertThat(misdated).isZero();
+    assertThat(lastError).isLessThan(10_000);
+  }
+
+  /** The open find tide-2-shared. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void soIsItsTimeAfterAFreezeThatTheNodeHasShared() {
+    clusterMicros += 300_000;
+    oneMonitorsStepBackIsInDoubtUntilItsPeersMustHaveBeenHeard();
+  }
+
   /** The open find thaw-3-unseen. The node has no answer for 20 s, and 0.8 s of them are lost. */
   @Test
   @EnabledIfSystemProperty(named = "open", matches = "true")
@@ -92,11 +158,16 @@ class StandstillWatchTest {
       localNanos += nanosHere;
       clusterMicros += microsThere;
       while (microsThere > 0 && !unanswered.isEmpty()) {
-        var pong = new AgentMessage.Pong(unanswered.remove().nonce(), clusterMicros, 0);
-        pings.answered(pong, clock, localNanos);
+        var pong =
+            new AgentMessage.Pong(unanswered.remove().nonce(), clusterMicros - staleMicros, 0);
+        answers.add(new Answer(Math.max(answersFrom, millis + delayMillis), pong));
+      }
+      while (!answers.isEmpty() && answers.element().arrivesAt() <= millis) {
+        pings.answered(answers.remove().pong(), clock, localNanos);
       }
       if (++millis % 100 == 0) {
-        spool.add(writer.finish(clock.now(), 0, 0, false));
+        wrongBy.add(Math.abs(clock.now() - clusterMicros));
+        spool.add(writer.finish(clock.now(), clock.takeError(), 0, false));
       }
       AgentMessage.Ping ping = pings.due(clock, localNanos);
       if (ping != null) {
@@ -104,6 +175,8 @@ class StandstillWatchTest {
       }
       for (; sent < pings.confirmed(); sent++) {
         BatchHeader header = BatchHeader.read(spool.get(sent));
+        lastError = header.clockErrorMicros();
+        misdated += wrongBy.get((int) sent) > lastError + 2_000 ? 1 : 0;
         firstToldAt = told.isEmpty() ? header.since() : firstToldAt;
         header.notices().forEach(notice -> told.add((Standstill) notice));
       }
