@@ -217,15 +217,18 @@ class StoryTest {
   @Test
   void aStoryIsToldBesideANodeWhoseClockIsWrong() {
     send(new Release(7));
-    Entity gate = scene.west.start("Gate", 1);
-    for (int round = 0; round < 5; round++) {
-      gate.wakes();
-      scene.west.statesClockError(ofSeconds(1));
-      scene.pass(ofSeconds(1));
-    }
-    scene.pass(ofSeconds(8));
+    // Only a batch that covers a whole slice makes its node count as absent.
+    scene.west.paused = true;
+    scene.west.start("Gate", 1).wakes();
+    scene.pass(ofSeconds(1));
+    scene.west.statesClockError(ofSeconds(1));
+    scene.west.paused = false;
+    dock.wakes();
+    send(new Release(7));
 
-    assertThat(tell(SEVEN).events()).isNotEmpty();
+    Story story = tell(SEVEN);
+    assertThat(story.matches()).hasSize(2);
+    assertThat(story.losses()).extracting(Story.Loss::nodes).containsExactly(List.of("west"));
   }
 
   @Test
