@@ -31,7 +31,7 @@ In `burst` the monitors judged 11,341 triggers a second against 21,027 at best. 
 
 `triple-burst` had only four cores to warm up on, with the capacity that `burst` had measured after eight. It was overloaded before its burst began, so it says nothing of the 80%.
 It did show something else. About 80 s after the last node had exited, a takeover replayed a minute, and `checkedThrough` became 13 s old. No report was late.
-From the code, the leader flags nothing for time in which no node may have run. That was seen once, and has no test.
+That was [idle-lag](idle-lag.md).
 
 `tenfold-burst` was given the same capacity, and was also overloaded before its burst. Two violations that were settled a second before the five monitors were put on one core were told after 11.5 s.
 That looks like K11-long-stall, an overload with no earlier sign, but was not traced. Nor were the 44 cases of a gap that reached too far behind `checkedThrough`.

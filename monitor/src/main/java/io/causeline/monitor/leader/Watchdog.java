@@ -144,7 +144,10 @@ public final class Watchdog {
         rulesByStretch.computeIfAbsent(stretch, unused -> new LinkedHashSet<>()).add(rule.name());
       }
     }
-    if (rulesByStretch.isEmpty() && !anyMayHaveRun(view, new Stretch(from, to))) {
+    // Time in which no node ran is passed with no gap, once the roster shows that none did.
+    if (to > view.rosterTime()
+        && rulesByStretch.isEmpty()
+        && !anyMayHaveRun(view, new Stretch(from, to))) {
       return;
     }
     stalledAt = from == flaggedThrough || !writes.isEmpty() ? stalledAt : from;

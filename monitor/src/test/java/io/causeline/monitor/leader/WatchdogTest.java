@@ -36,6 +36,7 @@ class WatchdogTest {
 
   private final SimStore store = new SimStore(List.of(new Member("a", "", "a", "", "")));
   private final List<Gap> gaps = new ArrayList<>();
+  private long flaggedThrough;
 
   @AfterEach
   void close() {
@@ -61,6 +62,19 @@ class WatchdogTest {
     store.flag(List.of(), BORN + 102 * SECOND, now);
     watchAt(now + 2 * SECOND, now, rulebook.current().rules(), Map.of("a", busy));
     assertThat(startsOfLateness()).isNotEmpty();
+  }
+
+  @Test
+  void itPassesTimeInWhichNoNodeRanWithNoGap() {
+    store.found(false, BORN);
+    apply(BORN, "kept");
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+    rulebook.follow(store.view());
+
+    watchAt(BORN + 13 * SECOND, rulebook.current().rules());
+
+    assertThat(flaggedThrough).isEqualTo(BORN + 5 * SECOND);
+    assertThat(gaps).isEmpty();
   }
 
   @Test
@@ -208,6 +222,7 @@ class WatchdogTest {
             new Class<?>[] {Ledger.class},
             (self, flag, given) -> {
               ((List<?>) given[0]).forEach(gap -> gaps.add((Gap) gap));
+              flaggedThrough = (Long) given[1];
               return CompletableFuture.completedFuture(null);
             });
   }
