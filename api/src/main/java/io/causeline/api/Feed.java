@@ -1,9 +1,11 @@
 package io.causeline.api;
 
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.SkippedPositions;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -36,11 +38,22 @@ final class Feed {
     lineage = lineageOf(view);
     boolean foreign =
         lineageOfPosition == null
-            ? view.storage().skipped().contains(position)
+            ? mayBeSkipped(position, view.storage().skipped())
             : !lineageOfPosition.equals(lineage);
     long start = foreign || position > view.sequence() ? 0 : position;
     // Positions do not begin at 1, and the reader of an empty feed must still wait.
     this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;
+  }
+
+  /** Where the leaps are forgotten, only an item proves a position. Each page ends at one. */
+  private boolean mayBeSkipped(long place, SkippedPositions skipped) {
+    return skipped.contains(place)
+        || (place > 0
+            && skipped.mayHaveContained(place)
+            && proven
+                .jsonAfter(place - 1, 1, EnumSet.allOf(StoredFindings.Written.Kind.class))
+                .stream()
+                .noneMatch(item -> item.sequence() == place));
   }
 
   /** Says what {@link #changes}, {@link #written} and {@link #json} give. */

@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import java.util.zip.InflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Large items in the feed, and a reader whose place is in another cluster's. */
@@ -106,17 +105,6 @@ class FeedTest {
 
   @Test
   void norDoesOneThatAnOutageHasPassedOverWhileAnOwnOneAlwaysHolds() throws Exception {
-    readAfterEachOutage(SkippedPositions.KEPT);
-  }
-
-  /** The open find feed-behind-late. */
-  @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void aForeignPositionIsKnownAfterAnyNumberOfOutages() throws Exception {
-    readAfterEachOutage(Integer.MAX_VALUE);
-  }
-
-  private void readAfterEachOutage(int foreignReads) throws Exception {
     try (TestMonitor monitor = new TestMonitor(dir);
         ApiServer server = monitor.serve()) {
       monitor.store(Samples.reports(0, 2, "paid"));
@@ -127,9 +115,7 @@ class FeedTest {
         monitor.store(Samples.reports(1 + outages, 1, "paid"));
         own.add(monitor.ledger().view().sequence());
 
-        if (outages <= foreignReads) {
-          assertThat(get(server, "changes?after=" + foreign).get("changes")).hasSize(2 + outages);
-        }
+        assertThat(get(server, "changes?after=" + foreign).get("changes")).hasSize(2 + outages);
         assertThat(get(server, "changes?after=" + own.get(0)).get("changes")).hasSize(outages);
         assertThat(get(server, "changes?after=" + own.get(1)).get("changes")).hasSize(outages - 1);
       }

@@ -21,6 +21,11 @@ public record SkippedPositions(List<Leap> leaps) {
     return leaps.stream().anyMatch(leap -> leap.from < position && position < leap.to);
   }
 
+  /** Whether a leap over this position may have been forgotten. */
+  public boolean mayHaveContained(long position) {
+    return leaps.size() == KEPT && position < leaps.get(0).from;
+  }
+
   public SkippedPositions with(long from, long to) {
     List<Leap> all = new ArrayList<>(leaps);
     if (to > from) {
