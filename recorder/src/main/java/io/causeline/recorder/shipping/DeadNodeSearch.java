@@ -71,7 +71,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     this.config = config;
     this.dialer = dialer;
     finder = new RemainsFinder(config, rings, this);
-    unheardRuns = new UnheardRuns(dialer);
+    unheardRuns = new UnheardRuns(rings, dialer);
     history = new KnownHistory(() -> config.withMembers(members), dialer);
   }
 

@@ -59,10 +59,13 @@ public record RingFolders(List<Path> folders, @Nullable UserPrincipal owner, @Nu
   }
 
   private boolean counts(Path path) {
+    // A file that is still empty may be about to be locked.
+    return path.toFile().length() > 0 && (owner == null || isOwners(path));
+  }
+
+  boolean isOwners(Path path) {
     try {
-      // A file that is still empty may be about to be locked.
-      return Files.size(path) > 0
-          && (owner == null || owner.equals(Files.getOwner(path, NOFOLLOW_LINKS)));
+      return Files.getOwner(path, NOFOLLOW_LINKS).equals(owner);
     } catch (IOException removedMeanwhile) {
       return false;
     }

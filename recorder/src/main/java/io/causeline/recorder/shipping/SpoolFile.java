@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,6 +89,12 @@ public final class SpoolFile {
 
   static SpoolFile create(Path folder, UnheardNote note) throws IOException {
     return create(folder, note.fileName(), note.encode(), 0, true);
+  }
+
+  /** For a note that its spool folder has refused. */
+  static SpoolFile createInMemory(Path spoolFolder, UnheardNote note) throws IOException {
+    String name = note.fileName() + UnheardNote.tagOf(spoolFolder);
+    return create(SegmentFile.defaultFolder(), name, note.encode(), 0, true);
   }
 
   private static SpoolFile create(

@@ -16,6 +16,7 @@ final class SpoolFolder {
   private final Path folder;
   private @Nullable UnheardNote note;
   private long noteAt;
+  private @Nullable SpoolFile noteInMemory;
   private @Nullable MeasuredClock clock;
   private @Nullable Label label;
   private @Nullable SpoolFile own;
@@ -39,8 +40,20 @@ final class SpoolFolder {
     noteAt = now + RETRY_NANOS;
     try {
       own = SpoolFile.create(folder, note);
+      letGo(noteInMemory, true);
+      noteInMemory = null;
     } catch (IOException e) {
       warn(e);
+      keepInMemory(note);
+    }
+  }
+
+  private void keepInMemory(UnheardNote refused) {
+    try {
+      noteInMemory =
+          noteInMemory != null ? noteInMemory : SpoolFile.createInMemory(folder, refused);
+    } catch (IOException e) {
+      Log.warn("cannot leave a note of this run in the shared memory either: " + e);
     }
   }
 
@@ -82,12 +95,17 @@ final class SpoolFolder {
     if (!deleteOwn) {
       keepNote(noteAt);
     }
-    SpoolFile file = own;
+    letGo(own, deleteOwn);
+    letGo(noteInMemory, deleteOwn);
     note = null;
+    noteInMemory = null;
     own = null;
     label = null;
+  }
+
+  private void letGo(@Nullable SpoolFile file, boolean delete) {
     try {
-      if (file != null && deleteOwn) {
+      if (file != null && delete) {
         file.delete();
       } else if (file != null) {
         file.close();

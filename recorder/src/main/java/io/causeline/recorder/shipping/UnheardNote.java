@@ -2,8 +2,10 @@ package io.causeline.recorder.shipping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -27,6 +29,15 @@ record UnheardNote(String name, long token, Moment start) {
     byte[] fitting = Arrays.copyOf(whole, Math.min(whole.length, NAME_BYTES_MAX));
     String node = Base64.getUrlEncoder().encodeToString(fitting);
     return SpoolFile.PREFIX + node + "." + token + "." + start.wallMillis() + SUFFIX;
+  }
+
+  /**
+   * While a spool folder takes no file, the note lies in {@link SegmentFile#defaultFolder} with
+   * this added to its name. Agents of other clusters may look there too, and must pass it over.
+   */
+  static String tagOf(Path spoolFolder) {
+    byte[] path = spoolFolder.toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    return "-" + Integer.toHexString(Checksum.of(0, path));
   }
 
   static UnheardNote ofFileName(String file, long nowNanos) {

@@ -1,9 +1,12 @@
 package io.causeline.recorder.shipping;
 
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.ring.SegmentFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class UnheardRuns {
   private record Attempt(LeftSpool file, boolean isNote, long token, LiveNode node) {}
 
+  private final RingFolders rings;
   private final Dialer dialer;
 
   /** Files that it has told of, and may have failed to remove or mark. */
@@ -22,7 +26,8 @@ final class UnheardRuns {
   private @Nullable Attempt attempt;
   private long retryAt = System.nanoTime();
 
-  UnheardRuns(Dialer dialer) {
+  UnheardRuns(RingFolders rings, Dialer dialer) {
+    this.rings = rings;
     this.dialer = dialer;
   }
 
@@ -31,7 +36,7 @@ final class UnheardRuns {
     if (folder == null || isBusy()) {
       return;
     }
-    for (Path path : RingFolders.list(folder, UnheardNote.NAMES)) {
+    for (Path path : notesOf(folder)) {
       LeftSpool file = LeftSpool.open(path);
       if (file == null) {
         continue;
@@ -47,6 +52,16 @@ final class UnheardRuns {
         }
       }
     }
+  }
+
+  /** Anybody can write to the shared memory, so there only this user's notes count. */
+  private List<Path> notesOf(Path folder) throws IOException {
+    List<Path> notes = new ArrayList<>(RingFolders.list(folder, UnheardNote.NAMES));
+    String tagged = UnheardNote.NAMES + UnheardNote.tagOf(folder);
+    RingFolders.list(SegmentFile.defaultFolder(), tagged).stream()
+        .filter(rings::isOwners)
+        .forEach(notes::add);
+    return notes;
   }
 
   /** Returns whether it keeps the locked file. That stays, for it may be another cluster's. */

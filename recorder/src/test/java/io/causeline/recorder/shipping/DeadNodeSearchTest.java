@@ -7,6 +7,7 @@ import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.MockMonitor;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.Transcript;
+import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
@@ -261,6 +262,25 @@ class DeadNodeSearchTest {
     assertHasLostAnHour(1);
     assertThat(root.resolve(note.fileName())).doesNotExist();
     assertThat(UnheardNote.ofFileName(note.fileName(), 0).name()).isEqualTo(note.name());
+  }
+
+  @Test
+  void aNoteThatItsFolderRefusesIsToldOnlyByAFinderWithThatFolder() throws Exception {
+    Path spool = Files.createFile(root.resolve("spool"));
+    SpoolFolder folder = new SpoolFolder(spool);
+    folder.noteUnheard(new UnheardNote("jobs", 5, beforeASuspendOfAnHour()));
+    folder.end(false);
+    Files.delete(spool);
+
+    var rings = new RingFolders(List.of(root), Files.getOwner(root), null);
+    new Finder(rings, cluster.id, root, key, true).look();
+    assertThat(cluster.nodesByToken).isEmpty();
+    new Finder(rings, cluster.id, spool, key, true).look();
+
+    assertThat(cluster.goodbyes).containsKey(1);
+    assertHasLostAnHour(1);
+    assertThat(RingFolders.list(SegmentFile.defaultFolder(), "*" + UnheardNote.tagOf(spool)))
+        .isEmpty();
   }
 
   private static Moment beforeASuspendOfAnHour() {
