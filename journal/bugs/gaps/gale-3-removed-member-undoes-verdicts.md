@@ -11,7 +11,8 @@ Nothing changed if its clocks had run on, or if it was ended by `nodes gone`.
 
 **Cost.** While another node's clock is wrong, and for up to 5 s after, a removed member counts again, as it does after a lost batch.
 
-**What went wrong.** A story took the new announcement for a loss with a cause, and so failed whenever a node's clock had been wrong in its time. `lab/finds/run skew-8` is its test. `StoryTest.aStoryIsToldBesideANodeWhoseClockIsWrong` passes without the fix too.
+**What went wrong.** A story took the new announcement for a loss with a cause, and so failed whenever a node's clock had been wrong in its time. `lab/finds/run skew-8` and `StoryTest.aStoryIsToldBesideANodeWhoseClockIsWrong` show it.
+That test's first forms passed without the fix, since none of their misdated batches covered a whole slice. One gave a story with no events, which was the test's own mistake: a scene sends from the step that began last, so the other node's actor sent the event, and no rule named it. The present form was seen failing.
 
 **Tests.** `RemovedNodeTest.itsReturnWithAWrongClockUndoesNoVerdict`, seen failing, and `lab/finds/run gale-3`.
 

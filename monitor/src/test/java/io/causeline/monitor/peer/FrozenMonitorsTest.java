@@ -78,11 +78,15 @@ class FrozenMonitorsTest {
   })
   void whatManyFreezesTakeDoesNotAddUp(int monitors, int frozen, int millis, int rest) {
     start(monitors);
+    theTimeGoesOnThrough30Freezes(machines.subList(0, frozen), millis, rest);
+  }
+
+  private void theTimeGoesOnThrough30Freezes(List<Machine> frozen, int millis, int rest) {
     run(500);
     for (int freeze = 0; freeze < 30; freeze++) {
-      freeze(machines.subList(0, frozen), millis);
+      freeze(frozen, millis);
       // A machine's processes resume a little after its clock.
-      machines.subList(0, frozen).forEach(it -> it.paused = true);
+      frozen.forEach(it -> it.paused = true);
       run(30);
       machines.forEach(it -> it.paused = false);
       run(rest);
@@ -96,7 +100,8 @@ class FrozenMonitorsTest {
   @Test
   @EnabledIfSystemProperty(named = "open", matches = "true")
   void norDoVeryBriefOnesOfMostMonitors() {
-    whatManyFreezesTakeDoesNotAddUp(5, 3, 10, 207);
+    start(5);
+    theTimeGoesOnThrough30Freezes(machines.subList(1, 4), 10, 1107);
   }
 
   @Test
