@@ -6,4 +6,4 @@
 
 **Cause.** `Visit.oldestOpenTrigger` passes over triggers under a gap, and `OpenSince` only moves forward. So it stays ahead of a match that a late pass opens again, or finds for the first time. `UnheardRaces`, `Watchdog`, `GapBook` and `Partition.coverEndedRules` all rely on it. This was read from the code. In the random run, `GapBook.isCovered` probably dropped a second doubt that came behind the leader's gap.
 
-**State.** Open. `lab/finds/run ordeal-2` shows it.
+**Fix and tests.** See [second-loss-rest](second-loss-rest.md).

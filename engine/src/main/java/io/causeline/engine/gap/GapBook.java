@@ -2,6 +2,7 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.Situation;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NodesById;
@@ -14,6 +15,7 @@ import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Times;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
@@ -177,7 +179,7 @@ public final class GapBook {
         List.of());
   }
 
-  /** {@code checkedAgainFrom} is the slice from which a late pass will follow, or else 0. */
+  /** {@code checkedAgainFrom} is a slice that names the late pass to follow, or else 0. */
   public void add(Unchecked trigger, long checkedAgainFrom) {
     // Partitions that began to lack something at about the same time share their gaps.
     unchecked.add(
@@ -210,17 +212,8 @@ public final class GapBook {
    * @param covered violations of the partition that were settled by then have a report or a gap
    */
   public void add(Unjudged stretch, int partition, long covered, OpenSince openSince) {
-    Map<Long, List<String>> rulesByStart = new TreeMap<>();
-    for (InstalledRule rule : plan.edition().rules()) {
-      String name = rule.rule().name();
-      long from =
-          Math.max(
-              stretch.from(),
-              Math.max(rule.installedAt(), uncoveredFrom(rule, partition, covered, openSince)));
-      if (from <= stretch.to() && (stretch.rules().isEmpty() || stretch.rules().contains(name))) {
-        rulesByStart.computeIfAbsent(from, unused -> new ArrayList<>()).add(name);
-      }
-    }
+    Map<Long, List<String>> rulesByStart =
+        uncovered(stretch.rules(), stretch.from(), stretch.to(), partition, covered, openSince);
     rulesByStart.forEach(
         (from, rules) -> {
           if (roster.anyRanBetween(from, stretch.to())) {
@@ -238,6 +231,57 @@ public final class GapBook {
                 List.of());
           }
         });
+  }
+
+  /**
+   * Flags the triggers of a closed gap that may still be open in a partition, under an id that no
+   * earlier owner of it knows. Only the ledger has that gap's keys, so this one is for all.
+   */
+  public void addAnew(Gap gap, int partition, Situation situation) {
+    long to = Times.micros(Objects.requireNonNull(gap.to()));
+    long covered = situation.checkedThrough().get(partition);
+    uncovered(gap.rules(), Times.micros(gap.from()), to, partition, covered, situation.openSince())
+        .forEach(
+            (from, rules) -> {
+              String id = Ids.of(gap.id(), rules, situation.now() / SECOND);
+              gaps.noteLateCheckers(id, 1L << partition);
+              gaps.statePart(id, gap.startingAt(Times.instant(from)), rules, partition);
+            });
+  }
+
+  /** The same for the triggers that a node's missing pieces hold. */
+  public void addAnew(Loss hole, int partition, Situation situation) {
+    String node = roster.nameOf(hole.node());
+    Reason reason = Reason.ofSilence(node);
+    var gap =
+        new Gap(
+            Ids.of("hole", hole.node(), hole.from() / SECOND),
+            List.of(),
+            Times.instant(hole.from()),
+            Times.instant(hole.to()),
+            reason.text(),
+            List.of(node),
+            null,
+            null,
+            List.of());
+    addAnew(gap.causedBy(reason.cause()), partition, situation);
+  }
+
+  /** These rules, or all if there are none, by their first trigger that may be uncovered. */
+  private Map<Long, List<String>> uncovered(
+      List<String> rules, long start, long to, int partition, long covered, OpenSince openSince) {
+    Map<Long, List<String>> rulesByStart = new TreeMap<>();
+    for (InstalledRule rule : plan.edition().rules()) {
+      String name = rule.rule().name();
+      long from =
+          Math.max(
+              start,
+              Math.max(rule.installedAt(), uncoveredFrom(rule, partition, covered, openSince)));
+      if (from <= to && (rules.isEmpty() || rules.contains(name))) {
+        rulesByStart.computeIfAbsent(from, unused -> new ArrayList<>()).add(name);
+      }
+    }
+    return rulesByStart;
   }
 
   /** Whether any violation of a trigger was settled by {@code covered}, and so has been told. */
@@ -341,6 +385,11 @@ public final class GapBook {
   /** The id of the open gap of a node that is silent. */
   public static String idOfSilence(NodeState node) {
     return NodeGaps.silenceId(node.id(), node.since());
+  }
+
+  /** By node, the earliest start of the silences whose gaps have these ids. */
+  public static Map<Integer, Long> silencesAmong(Set<String> ids) {
+    return NodeGaps.silencesAmong(ids);
   }
 
   /** The start that this monitor has stated of a gap that is open, or {@code Long.MAX_VALUE}. */

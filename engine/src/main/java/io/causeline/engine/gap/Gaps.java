@@ -82,6 +82,26 @@ final class Gaps {
     return gap;
   }
 
+  /** States some of a gap under another id, for all the keys of one partition. */
+  void statePart(String id, Gap whole, List<String> rules, int partition) {
+    var part =
+        new Gap(
+            id,
+            rules,
+            whole.from(),
+            whole.to(),
+            whole.reason(),
+            whole.nodes(),
+            null,
+            List.of(partition),
+            List.of(),
+            whole.incident(),
+            Map.of(),
+            false,
+            whole.cause());
+    unsaid.merge(id, part, Gap::mergedWith);
+  }
+
   /** States an open gap again, for other rules. */
   Gap restate(Gap open, List<String> rules) {
     var gap =

@@ -105,15 +105,25 @@ final class NodeGaps {
     return SILENCE + node + "-" + since;
   }
 
+  /** By node, the earliest start of the silences whose gaps have these ids. */
+  static Map<Integer, Long> silencesAmong(Set<String> ids) {
+    Map<Integer, Long> starts = new HashMap<>();
+    for (String id : ids) {
+      if (id.startsWith(SILENCE)) {
+        String[] parts = id.substring(SILENCE.length()).split("-", 2);
+        starts.merge(Integer.parseInt(parts[0]), Long.parseLong(parts[1]), Math::min);
+      }
+    }
+    return starts;
+  }
+
   /** Closes a silence's gap if the monitors that opened it were gone when it ended. */
-  private void closeIfOver(String id) {
-    String[] parts = id.substring(SILENCE.length()).split("-");
-    NodeState node = roster.get(Integer.parseInt(parts[0]));
-    long since = Long.parseLong(parts[1]);
+  private void closeIfOver(int id, long since) {
+    NodeState node = roster.get(id);
     if (node == null || node.status() != NodeState.Status.SILENT || node.since() != since) {
       long end = Math.max(since + 1, node == null ? present : endOfSilence(node));
-      silences.putIfAbsent(Integer.parseInt(parts[0]), new Silence(since, end));
-      close(id, since + 1, end);
+      silences.putIfAbsent(id, new Silence(since, end));
+      close(silenceId(id, since), since + 1, end);
     }
   }
 
@@ -276,7 +286,7 @@ final class NodeGaps {
       if (!id.startsWith(SILENCE)) {
         others.add(id);
       } else if (!latest.containsKey(id)) {
-        closeIfOver(id);
+        silencesAmong(Set.of(id)).forEach(this::closeIfOver);
       }
     }
     declared.stored(others);

@@ -37,7 +37,9 @@ final class PassedTime {
     Gap rest = cut(gap, earliest, statedFrom != null || openLosses.contains(gap.id()));
     if (rest != null && rest.to() == null) {
       statedOpen.merge(rest.id(), Times.micros(rest.from()), Math::min);
-    } else if (rest != null && statedFrom != null && statedFrom < Times.micros(rest.from())) {
+    } else if (rest != null
+        && statedFrom != null
+        && (statedFrom < Times.micros(rest.from()) || endsSilence(rest))) {
       // This start is no news, and a late pass must answer for all the time since.
       return rest.startingAt(Times.instant(statedFrom));
     }
@@ -59,6 +61,14 @@ final class PassedTime {
       return gap.startingAt(Times.instant(earliest));
     }
     return closes ? gap.startingAt(to) : null;
+  }
+
+  /** Its start has moved only if the clocks' error has grown since it began. */
+  private boolean endsSilence(Gap gap) {
+    List<String> nodes = gap.nodes();
+    return gap.cause() == Cause.NODE_SILENT
+        && nodes != null
+        && nodes.stream().noneMatch(nodesWithNews::contains);
   }
 
   long startOfOpen(String id) {

@@ -513,8 +513,12 @@ public final class Coverage {
 
   /** Whether one of the losses of records in this time passes a test. */
   public boolean lacksRecords(long from, long to, Predicate<Loss> counted) {
+    return lossesOfRecords(from, to).anyMatch(counted);
+  }
+
+  public Stream<Loss> lossesOfRecords(long from, long to) {
     return Stream.of(Hidden.EVENTS, Hidden.STEPS, Hidden.OWED)
-        .anyMatch(hidden -> known.losses.anyMatch(hidden, from, to, counted));
+        .flatMap(hidden -> known.losses.all(hidden, from, to).stream());
   }
 
   /** As {@link ClockErrors#fallSince}, and a loss that counts for the viewer may hide a fall. */

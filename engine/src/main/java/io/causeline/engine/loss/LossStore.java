@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The times of one partition's losses, by what they can hide. */
@@ -59,8 +58,8 @@ final class LossStore {
     return times != null && times.overlaps(from, to);
   }
 
-  boolean anyMatch(Hidden hidden, long from, long to, Predicate<Loss> test) {
-    return ofNodes(hidden).anyMatch(from, to, test);
+  List<Loss> all(Hidden hidden, long from, long to) {
+    return ofNodes(hidden).all(from, to);
   }
 
   boolean namesNode(int node) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The times in which each node may have lost records. */
@@ -144,18 +143,17 @@ final class NodeLosses {
     return latest;
   }
 
-  boolean anyMatch(long from, long to, Predicate<Loss> test) {
+  List<Loss> all(long from, long to) {
+    List<Loss> losses = new ArrayList<>();
     for (Loss last : ofEach(from, to)) {
       Intervals times = of(last.node()).times;
       for (Map.Entry<Long, Long> span = times.lastBy(to);
           span != null && span.getValue() >= from;
           span = times.lastBy(span.getKey() - 1)) {
-        if (test.test(lossOf(last.node(), span))) {
-          return true;
-        }
+        losses.add(lossOf(last.node(), span));
       }
     }
-    return false;
+    return losses;
   }
 
   List<Loss> ofEach(long from, long to) {

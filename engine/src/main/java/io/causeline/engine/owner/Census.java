@@ -23,6 +23,7 @@ final class Census {
   private final int partition;
   private long takenAt;
   private OpenSince unstated = OpenSince.UNKNOWN;
+  private OpenSince latest = OpenSince.UNKNOWN;
 
   Census(int partition) {
     this.partition = partition;
@@ -60,7 +61,14 @@ final class Census {
           .computeIfAbsent(check.rule.name(), unused -> new HashMap<>())
           .merge(partition, Math.min(through, Visit.oldestOpenTrigger(survey, check)), Math::min);
     }
-    unstated = new OpenSince(byRule);
+    latest = new OpenSince(byRule);
+    unstated = latest;
+  }
+
+  /** Whether a gap that goes by these times would reach all the open matches that it has found. */
+  boolean isWithin(OpenSince stored) {
+    return latest.byRule().keySet().stream()
+        .allMatch(rule -> stored.get(rule, partition) <= latest.get(rule, partition));
   }
 
   private static List<Check> lifelong(Plan plan) {

@@ -147,10 +147,19 @@ final class Collector {
     for (Partition partition : all) {
       // A gap can gain an unchecked trigger without growing, so its number is said again.
       Stream<Gap> restated = newGaps.stream().filter(partition.checkedGaps::isDone);
-      List<Gap> due = isTime ? partition.checkedGaps.takeDue(partition.pass) : List.of();
+      List<Gap> due =
+          isTime && leaderKnowsOpenMatches(partition, situation)
+              ? partition.checkedGaps.takeDue(partition.pass)
+              : List.of();
       Stream.concat(restated, due.stream()).forEach(gap -> addCheckedLate(gap, partition, byId));
     }
     return List.copyOf(byId.values());
+  }
+
+  /** Until it does, a match that a late pass has opened has only its old gap if checking stalls. */
+  private boolean leaderKnowsOpenMatches(Partition partition, Situation situation) {
+    return partition.checkedGaps.isEmpty()
+        || (partition.census.isWithin(situation.openSince()) && partition.covered >= told);
   }
 
   private void addCheckedLate(Gap gap, Partition partition, Map<String, Gap> byId) {

@@ -163,7 +163,9 @@ public final class KeyOwner {
             ? restored
             : new Partition(
                 passes.begin(number, checkedThrough, situation.rosterTime()), checkedThrough));
-    Objects.requireNonNull(partitions.get(number)).adoptedAt = situation.now();
+    Partition adopted = Objects.requireNonNull(partitions.get(number));
+    adopted.adoptedAt = situation.now();
+    LostLatePass.cover(adopted, situation, gaps, lateProof);
     partitions.values().forEach(each -> each.lateness.startsAfresh(situation.rosterTime()));
     hasWork = true;
     return restored != null || checkpoints.isEmpty();

@@ -50,6 +50,10 @@ final class LackGaps {
     }
   }
 
+  boolean isFull() {
+    return byId.size() >= KEPT_MAX;
+  }
+
   List<Gap> closed() {
     return byId.values().stream().filter(gap -> gap.to() != null).toList();
   }

@@ -273,7 +273,7 @@ final class LateChecking {
     }
   }
 
-  /** Returns the slice from which a late pass will check these triggers again, or 0. */
+  /** Returns a slice that names the late pass which will check these triggers again, or 0. */
   long noteUnchecked(Partition partition, Pass pass, List<Unchecked> triggers) {
     Copy copy = pass.scope.isLate ? null : partition.copy;
     for (Unchecked trigger : triggers) {
@@ -284,7 +284,11 @@ final class LateChecking {
       pass.scope.output.left.add(trigger.rule(), trigger.clock(), trigger.clock(), 1);
       partition.latePassLeftSome |= pass.scope.isLate;
     }
-    return copy == null ? 0 : copy.slice;
+    if (copy == null) {
+      return 0;
+    }
+    // An earlier owner may have had the same copy, and have called its own gaps checked.
+    return copy.isDue() ? Math.max(copy.slice, Slices.of(partition.adoptedAt)) : copy.slice;
   }
 
   /** Returns null if there is no copy, and no room for one. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds what the ledger says against what really happened, after every write. */
 final class Oracle {
   private static final long WINDOW = 2 * SECOND;
+  private static final long LONG_WINDOW = 25 * SECOND;
 
   /** More than the nodes' clocks differ by. */
   private static final long SLACK = 50 * MILLI;
@@ -35,6 +36,9 @@ final class Oracle {
 
   /** The violations that have a gap and no report. */
   private final List<Violation> unreported = new ArrayList<>();
+
+  /** For each of those, the version of a gap that last left it unchecked. */
+  private final Map<Violation, Gap> standing = new HashMap<>();
 
   private final List<Shipment> undecided = new ArrayList<>();
   private int shipmentsSeen;
@@ -65,7 +69,12 @@ final class Oracle {
     }
 
     long settlesAfter() {
-      return rule.equals("confirmed") ? WINDOW : 0;
+      return switch (rule) {
+        case "confirmed" -> WINDOW;
+        case "billed-soon" -> LONG_WINDOW;
+        case "billed" -> shipment.doneAt - shipment.releasedAt;
+        default -> 0;
+      };
     }
 
     @Override
@@ -135,11 +144,22 @@ final class Oracle {
   }
 
   /** A reader takes a trigger for held if late checking has left nothing under all its gaps. */
+  @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
   private void checkAGapStillStands(Violation violation) {
-    if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK < checkedThrough
-        && world.ledger.gaps.values().stream().noneMatch(gap -> leavesUnchecked(gap, violation))) {
-      throw new AssertionError("no report, but checked late with none left: " + violation);
+    Gap last = standing.get(violation);
+    if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK >= checkedThrough
+        || (last != null && last == world.ledger.gaps.get(last.id()))) {
+      return;
     }
+    standing.put(
+        violation,
+        world.ledger.gaps.values().stream()
+            .filter(gap -> leavesUnchecked(gap, violation))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new AssertionError(
+                        "no report, but checked late with none left: " + violation)));
   }
 
   private static boolean leavesUnchecked(Gap gap, Violation trigger) {
@@ -212,8 +232,9 @@ final class Oracle {
     List<Shipment> all = world.workload.shipments;
     undecided.addAll(all.subList(shipmentsSeen, all.size()));
     shipmentsSeen = all.size();
+    List<String> rules = world.workload.ruleNames();
     for (Shipment shipment : undecided) {
-      for (String rule : shipment.releasedAt == 0 ? List.<String>of() : Workload.RULE_NAMES) {
+      for (String rule : shipment.releasedAt == 0 ? List.<String>of() : rules) {
         var violation = new Violation(rule, shipment);
         boolean inForce = shipment.releasedAt + violation.settlesAfter() + SLACK < rulesEndAt;
         if (inForce && broke(violation) && known.add(violation)) {
@@ -222,7 +243,11 @@ final class Oracle {
         }
       }
     }
-    undecided.removeIf(this::isPastWindow);
+    undecided.removeIf(
+        it ->
+            world.workload.hasLongFlows
+                ? it.doneAt != 0 && isPast(LONG_WINDOW, it)
+                : isPast(WINDOW, it));
   }
 
   private boolean broke(Violation violation) {
@@ -231,16 +256,21 @@ final class Oracle {
         && switch (violation.rule()) {
           case "paid" -> shipment.racesAck;
           case "kept" -> shipment.cancelled;
+          case "billed" -> shipment.unbilled && shipment.doneAt != 0;
+          case "billed-soon" ->
+              shipment.unbilled || shipment.doneAt == 0
+                  ? isPast(LONG_WINDOW, shipment)
+                  : shipment.doneAt - shipment.releasedAt > LONG_WINDOW;
           default ->
               shipment.confirmedAt == 0
-                  ? isPastWindow(shipment)
+                  ? isPast(WINDOW, shipment)
                   : shipment.confirmedAt - shipment.releasedAt > WINDOW;
         };
   }
 
-  private boolean isPastWindow(Shipment shipment) {
+  private boolean isPast(long window, Shipment shipment) {
     return shipment.releasedAt != 0
-        && world.timeline.now() > shipment.trueReleasedAt + WINDOW - SLACK;
+        && world.timeline.now() > shipment.trueReleasedAt + window - SLACK;
   }
 
   private boolean isUnderGap(Violation violation) {

@@ -99,6 +99,16 @@ final class SimLedger implements AutoCloseable {
     readBack();
   }
 
+  /** As {@code nodes gone} does, if the node is silent. */
+  void declareGone(String name) {
+    for (NodeState node : roster()) {
+      if (node.name().equals(name) && node.status() == Status.SILENT) {
+        store.setNodeStatus(node.id(), Status.GONE, timeline.now(), timeline.now());
+        readBack();
+      }
+    }
+  }
+
   void clearRules() {
     world.oracle.rulesEndAt = timeline.now();
     store.applyRules("", List.of(), timeline.now());
@@ -109,7 +119,7 @@ final class SimLedger implements AutoCloseable {
   void applyRules(int form) {
     if (leader != null && leader.process != null && leader.process.clock.known()) {
       long time = leader.process.clock.now();
-      store.applyRules(Workload.rules(form), Workload.definitions(form), time);
+      store.applyRules(world.workload.rules(form), world.workload.definitions(form), time);
       world.oracle.spareFormSince.put(time, form);
       readBack();
     }
@@ -176,7 +186,7 @@ final class SimLedger implements AutoCloseable {
   private void found(SimMonitor.Jvm leading) {
     long time = leading.clock.known() ? leading.clock.now() : leading.wallClock();
     store.found(world.storeDice.chance(0.25), time);
-    store.applyRules(Workload.RULES, Workload.definitions(), time);
+    store.applyRules(world.workload.rules(0), world.workload.definitions(), time);
     stored = store.view();
   }
 

@@ -46,6 +46,20 @@ final class Workload {
       }
       """;
 
+  /** Rules whose matches stay open through several faults. See {@link #hasLongFlows}. */
+  private static final String LONG_RULES =
+      """
+      rule billed {
+        history from any receives Book(id: s) until any sends Done(id: s)
+        when Dock sends Release(id: s)
+        must be followed by Shipment sends Bill(id: s)
+      }
+      rule billed-soon {
+        when Dock sends Release(id: s)
+        must be followed by Shipment sends Bill(id: s) within 25s
+      }
+      """;
+
   /** A rule that edits add, change and remove. It is broken just when "confirmed" is. */
   static final List<String> SPARE_FORMS =
       List.of(
@@ -77,6 +91,8 @@ final class Workload {
 
   record Confirm(long id) {}
 
+  record Bill(long id) {}
+
   record Done(long id) {}
 
   private final World world;
@@ -84,16 +100,21 @@ final class Workload {
   private final Context context = new Context();
   final List<Shipment> shipments = new ArrayList<>();
 
+  /** Set it before the monitors start. Shipments then go on for up to 40 s after their release. */
+  boolean hasLongFlows;
+
   /** What really happened to one shipment. Times are on the clock of the node concerned. */
   final class Shipment {
     final long id = shipments.size() + 1L;
     final long bookedAt = timeline.now();
     final boolean racesAck = world.dice.chance(0.08);
     final boolean cancelled = world.dice.chance(0.05);
+    final boolean unbilled = hasLongFlows && world.dice.chance(0.5);
     long releasedAt;
     long trueReleasedAt;
     String releasedOn = "";
     long confirmedAt;
+    long doneAt;
     private final Map<String, Actor> actors = new HashMap<>();
     private final Set<String> started = new HashSet<>();
 
@@ -144,12 +165,17 @@ final class Workload {
 
     private void confirming() {
       confirmedAt = actor("Truck").node().clock();
-      send(
-          "Truck",
-          "Shipment",
-          new Confirm(id),
-          50 * MILLI,
-          () -> actor("Shipment").node().recorder().send(context, new Done(id)));
+      long wait = hasLongFlows ? world.dice.between(0, 40 * SECOND) : 50 * MILLI;
+      send("Truck", "Shipment", new Confirm(id), wait, this::ending);
+    }
+
+    private void ending() {
+      SimAgent node = actor("Shipment").node();
+      if (hasLongFlows && !unbilled) {
+        node.recorder().send(context, new Bill(id));
+      }
+      node.recorder().send(context, new Done(id));
+      doneAt = Stamp.clock(context.stampBits());
     }
 
     private void send(String from, String to, Object message, long wait, Runnable handler) {
@@ -189,15 +215,21 @@ final class Workload {
     timeline = world.timeline;
   }
 
-  static List<StoredRules.Definition> definitions() {
-    return RULE_NAMES.stream().map(name -> new StoredRules.Definition(name, "")).toList();
+  List<String> ruleNames() {
+    List<String> names = new ArrayList<>(RULE_NAMES);
+    names.addAll(hasLongFlows ? List.of("billed", "billed-soon") : List.of());
+    return names;
   }
 
-  static String rules(int form) {
-    return RULES + SPARE_FORMS.get(form);
+  List<StoredRules.Definition> definitions() {
+    return ruleNames().stream().map(name -> new StoredRules.Definition(name, "")).toList();
   }
 
-  static List<StoredRules.Definition> definitions(int form) {
+  String rules(int form) {
+    return RULES + (hasLongFlows ? LONG_RULES : "") + SPARE_FORMS.get(form);
+  }
+
+  List<StoredRules.Definition> definitions(int form) {
     List<StoredRules.Definition> all = new ArrayList<>(definitions());
     if (!SPARE_FORMS.get(form).isEmpty()) {
       all.add(new StoredRules.Definition("spare", "form " + form));

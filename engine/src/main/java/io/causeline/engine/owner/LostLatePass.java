@@ -1,0 +1,63 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.gap.GapBook;
+import io.causeline.engine.gap.Unjudged;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Loss;
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
+import io.causeline.wire.LossCause;
+import io.causeline.wire.Slices;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A partition's last owner may have finished a late pass after its last checkpoint. Its gaps then
+ * say that they were checked, but the matches that this pass found open have gone with it. So they
+ * get new gaps, which stand until the new owner's own late pass has found them again.
+ */
+final class LostLatePass {
+  private LostLatePass() {}
+
+  /** Call it for a partition that was adopted just now. */
+  static void cover(Partition partition, Situation situation, GapBook gaps, LateProof proof) {
+    int number = partition.number;
+    for (Copy copy : partition.copies()) {
+      List<Loss> holes = endedHoles(copy, partition, situation);
+      if (!copy.isDue() && holes.isEmpty()) {
+        continue;
+      }
+      holes.forEach(hole -> gaps.addAnew(hole, number, situation));
+      copy.gaps.closed().stream()
+          .filter(LostLatePass::mayHaveBeenChecked)
+          .filter(gap -> proof.leftUnder(gap, partition).orElse(1) > 0)
+          .forEach(gap -> gaps.addAnew(gap, number, situation));
+      if (copy.gaps.isFull()) {
+        var all = new Unjudged(0, partition.restoredThrough, List.of(), LossCause.SKIPPED);
+        gaps.add(all, number, partition.covered, situation.openSince());
+      }
+    }
+  }
+
+  /** Whole silences are left to {@link #endedHoles}, since a copy may not know their gaps. */
+  private static boolean mayHaveBeenChecked(Gap gap) {
+    return gap.keys() != null
+        || gap.keyRanges() != null
+        || (gap.cause() == Cause.NODE_SILENT && !gap.isOfDeclaredLoss());
+  }
+
+  /** The gap of a silence that the ledger has as open has never been called checked. */
+  private static List<Loss> endedHoles(Copy copy, Partition partition, Situation situation) {
+    Map<Integer, Long> open = GapBook.silencesAmong(situation.openLosses());
+    Coverage coverage = partition.pass.scope.coverage;
+    return coverage
+        .lossesOfRecords(Slices.firstMicro(copy.slice), partition.restoredThrough)
+        .filter(hole -> copy.nodes.contains(hole.node()))
+        .filter(
+            hole ->
+                open.getOrDefault(hole.node(), Long.MAX_VALUE) - hole.from() >= Timing.NODE_SILENT)
+        .toList();
+  }
+}
