@@ -26,6 +26,7 @@ object OrderApp {
     new RouterScenes(shared).playAll()
     if (!Scene.skips("persistence")) new RetentionScenes(shared).playAll()
     new AbsenceScenes(shared).playAll()
+    new RefusalScenes(shared).playAll()
     new PoolScenes(shared).playAll()
     new PeriodicScenes(shared).playAll()
     new StreamScenes(shared).playAll()

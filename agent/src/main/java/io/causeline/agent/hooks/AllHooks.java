@@ -12,6 +12,7 @@ public final class AllHooks {
           LifecycleHooks.class,
           SignalHooks.class,
           AbsenceHooks.class,
+          RefusalHooks.class,
           ClusterHooks.class,
           MessageHooks.class,
           StashHooks.class,

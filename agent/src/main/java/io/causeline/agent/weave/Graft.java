@@ -79,6 +79,7 @@ enum Graft {
       "java.util.concurrent.SubmissionPublisher$BufferedSubscription",
       "actor.LightArrayRevolverScheduler$TaskHolder",
       "actor.RepointableActorRef",
+      "pattern.CircuitBreaker",
       "persistence.SnapshotProtocol$SaveSnapshot",
       "stream.impl.fusing.GraphStages$SingleSource",
       "com.google.common.util.concurrent.AggregateFutureState",
@@ -148,6 +149,7 @@ enum Graft {
       "stream.impl.io.InputStreamSinkStage",
       "testkit.TestKitBase",
       "actor.testkit.typed.internal.TestProbeImpl"),
+  BREAKER_STATE(null, "pattern.CircuitBreaker$Closed$", "pattern.CircuitBreaker$HalfOpen$"),
   STATUS_GETTER(
       null,
       "stream.impl.fusing.SubSink",
@@ -205,13 +207,17 @@ enum Graft {
       }
       case PORT -> type.getter("causelineIndex", "id", int.class);
       case ADAPTER -> type.getter("causelineAdapted", "runnable", Object.class);
-      case FRAME_BUFFER, STAMPED_DEQUE, STATUS_GETTER -> {}
+      case FRAME_BUFFER, STAMPED_DEQUE, BREAKER_STATE, STATUS_GETTER -> {}
     }
   }
 
   /** Returns what each of the class's methods must pass through on its way out. */
   MethodVisitor rewrite(MethodVisitor out) {
-    return this == STAMPED_DEQUE ? new Substitute(out, StampedDeque.class) : out;
+    return switch (this) {
+      case STAMPED_DEQUE -> new Substitute(out, StampedDeque.class);
+      case BREAKER_STATE -> new BreakerCalls(out);
+      default -> out;
+    };
   }
 
   private static void carrier(AddedFields type) {

@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.tasks.Act;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Folds;
 import io.causeline.recorder.BuiltIn;
@@ -62,17 +63,15 @@ public final class Ending {
 
   /** Such a child's path is not below its parent's. */
   private static boolean isRemoteChild(Object actorCell, Object reference) {
-    Object children = Reflect.call(actorCell, "childrenRefs");
-    if (!Framework.isA(reference.getClass(), "remote.RemoteActorRef")
-        || Framework.isA(
-            children.getClass(), "actor.dungeon.ChildrenContainer$EmptyChildrenContainer")) {
-      return false;
-    }
-    Object name = Reflect.call(reference, "path", "name");
-    Object entry = Reflect.orNull(Reflect.lookUp(Reflect.call(children, "c"), name));
-    return entry != null
-        && Framework.isA(entry.getClass(), "actor.ChildRestartStats")
-        && Reflect.call(entry, "child").equals(reference);
+    return Framework.isA(reference.getClass(), "remote.RemoteActorRef")
+        && reference.equals(
+            Children.actorOf(Children.entry(actorCell, Reflect.call(reference, "path", "name"))));
+  }
+
+  /** The request for which an actor is stopping. Only a relay keeps it. */
+  static Act request(@Nullable TracedActor traced) {
+    Ending ending = traced == null || traced.recorded ? null : traced.ending;
+    return ending == null ? Act.UNKNOWN : Act.at(ending.requestRecord, ending.requestTick);
   }
 
   /** Keeps the first request to stop a relay. Its end may have to wait for its children's. */

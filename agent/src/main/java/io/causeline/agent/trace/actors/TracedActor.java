@@ -9,6 +9,7 @@ import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.streams.ServedConnection;
+import io.causeline.agent.trace.tasks.Act;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
@@ -63,6 +64,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** The name of the thread that spawned it, for a spawn that has no past. */
   final String spawner = Thread.currentThread().getName();
+
+  private long spawnRecord;
+  private long spawnTick;
 
   public Role role = Role.UNIDENTIFIED;
 
@@ -150,6 +154,12 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     Absences.spawn(spawning, self);
     ServedConnection.noteSpawn(parent, this);
     spawning.send(BuiltIn.SPAWN, this);
+    spawnRecord = record;
+    spawnTick = tick;
+  }
+
+  Act spawn() {
+    return Act.at(spawnRecord, spawnTick);
   }
 
   private TracedActor(TracedActor whole) {

@@ -1,0 +1,97 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Stamps;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of the framework's state that others learn of with no message. They come after it, and
+ * it is not their cause. Neither side sends anything, so a handler may still stash its message.
+ */
+public final class Act {
+  public static final Act UNKNOWN = new Act(Completion.UNKNOWN, true);
+
+  private volatile @Nullable Completion past;
+
+  /** False until the handler that did it has sent or ended. Till then its past is unknown. */
+  private volatile boolean settled;
+
+  private Act(@Nullable Completion past, boolean settled) {
+    this.past = past;
+    this.settled = settled;
+  }
+
+  /** The act whose send has this stamp. */
+  public static Act at(long record, long tick) {
+    return new Act(add(record, tick, null), true);
+  }
+
+  /** What the running code is about to do. */
+  public static Act now() {
+    Frame frame = Frames.current().top();
+    if (frame.mode == Frame.Mode.LOST) {
+      return UNKNOWN;
+    }
+    Act act = new Act(Completion.UNKNOWN, false);
+    // The message in hand has led to it, even if that is then stashed.
+    Completion message = add(frame.record, frame.tick, null);
+    if (!frame.activation.postpone(
+        () -> act.settle(frame, frame.activation.isInStep() ? null : message))) {
+      act.settle(frame, null);
+    }
+    return act;
+  }
+
+  private void settle(Frame frame, @Nullable Completion stashed) {
+    // Only the stamps are kept, so that no reply stays alive or is received by a reader.
+    Completion stamps = stashed;
+    for (Completion send = frame.pastSoFar(); send != null; send = send.also) {
+      stamps = add(send.record, send.tick, stamps);
+    }
+    past = stashed == null || stamps == null ? stamps : Folds.fold(stamps, null);
+    settled = true;
+  }
+
+  /** Puts what the running code does from now on after these. */
+  public static void follow(List<Act> acts) {
+    if (acts.isEmpty()) {
+      return;
+    }
+    Frame frame = Frames.current().top();
+    Runnable waits = () -> acts.forEach(act -> act.precede(frame));
+    if (!frame.activation.postpone(waits)) {
+      waits.run();
+    }
+  }
+
+  private void precede(Frame frame) {
+    Completion sends = past;
+    if (sends != null) {
+      Waits.follow(frame, sends);
+    }
+  }
+
+  /** The same past, with one send for all acts that are settled. */
+  static List<Act> fold(List<Act> acts) {
+    List<Act> left = new ArrayList<>();
+    Completion sends = null;
+    for (Act act : acts) {
+      if (act.settled) {
+        sends = Completion.both(act.past, sends);
+      } else {
+        left.add(act);
+      }
+    }
+    if (sends != null) {
+      left.add(new Act(Folds.fold(sends, null), true));
+    }
+    return left;
+  }
+
+  private static @Nullable Completion add(long record, long tick, @Nullable Completion rest) {
+    return Stamps.hasNoPast(record, tick) ? rest : new Completion(record, tick, 0, null, "", rest);
+  }
+}

@@ -1,0 +1,182 @@
+package io.causeline.agent.trace.tasks;
+
+import static java.util.Objects.requireNonNull;
+
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * What has brought a circuit breaker into each of its states. Whoever learns the state comes after
+ * that. The framework has one object for each state: the closed one is the count of failures, and
+ * the half-open one is the flag that lets one call through.
+ *
+ * <p>The lock makes one step of a change and its note. Nothing is recorded under it, and none of
+ * the application's code runs.
+ */
+public final class Breaker {
+  private static final ClassFacts<Field> STATE = field("_currentStateDoNotCallMeDirectly");
+  private static final ClassFacts<Field> FAILURES_MAX = field("maxFailures");
+
+  /** The method that asks for a state, such as {@code isOpen}. */
+  private static final ClassFacts<String> QUESTIONS =
+      ClassFacts.from(type -> Framework.nameOf(type).replaceAll(".*\\$(\\w+)\\$", "is$1"));
+
+  private final Object breaker;
+  private final Past failures = new Past();
+  private final Past opened = new Past();
+  private final Past trial = new Past();
+  private final Past closed = new Past();
+
+  private static final class Past {
+    private static final int ACTS_MAX = 32;
+
+    final AtomicReference<List<Act>> acts = new AtomicReference<>(List.of());
+
+    /** Whether a result has ended the half-open state this way. Only the first counts. */
+    boolean decided;
+
+    void set(List<Act> earlier, List<Act> later) {
+      List<Act> all = new ArrayList<>(earlier);
+      all.addAll(later);
+      acts.set(all);
+    }
+
+    List<Act> get() {
+      return requireNonNull(acts.get());
+    }
+
+    void foldIfOver(int count) {
+      List<Act> all = get();
+      if (all.size() > count) {
+        acts.compareAndSet(all, Act.fold(all));
+      }
+    }
+  }
+
+  public Breaker(Object breaker) {
+    this.breaker = breaker;
+  }
+
+  private static Breaker of(Object state) {
+    return (Breaker) requireNonNull(((Holder) Reflect.call(state, "$outer")).causelineHeld());
+  }
+
+  /** Notes that the running code has found its breaker in this state. */
+  public static void found(Object state) {
+    Breaker notes = of(state);
+    Act.follow((state instanceof AtomicInteger ? notes.closed : notes.opened).get());
+  }
+
+  /** The same for the answer to a question, during which the state may have changed. */
+  public static void answered(String question, boolean answer, Object before, Object after) {
+    found(QUESTIONS.get(after.getClass()).equals(question) == answer ? after : before);
+  }
+
+  /** Notes that the running code has changed the state, and will now tell its listeners. */
+  public static void entered(Object state) {
+    if (QUESTIONS.get(state.getClass()).equals("isOpen")) {
+      Breaker notes = of(state);
+      synchronized (notes) {
+        notes.opened.decided = false;
+        notes.closed.decided = false;
+      }
+    }
+    if (!((List<?>) Reflect.call(state, "listeners")).isEmpty()) {
+      found(state);
+    }
+  }
+
+  /** Notes a result that is about to end the half-open state, unless that is over. */
+  public static void decide(Object halfOpen, boolean closes) {
+    Breaker notes = of(halfOpen);
+    Past next = closes ? notes.closed : notes.opened;
+    Act result = Act.now();
+    synchronized (notes) {
+      if (next.decided || notes.read(STATE) != halfOpen) {
+        return;
+      }
+      next.decided = true;
+      next.set(notes.opened.get(), List.of(result));
+    }
+    next.foldIfOver(0);
+  }
+
+  /** Woven code calls this to count a failure. */
+  public static int incrementAndGet(AtomicInteger closed) {
+    boolean counted = false;
+    int count = 0;
+    try {
+      Breaker notes = of(closed);
+      Act failure = Act.now();
+      boolean trips;
+      synchronized (notes) {
+        count = closed.incrementAndGet();
+        counted = true;
+        notes.failures.set((count == 1 ? notes.closed : notes.failures).get(), List.of(failure));
+        trips = notes.read(FAILURES_MAX).equals(count) && notes.read(STATE) == closed;
+        if (trips) {
+          notes.opened.acts.set(notes.failures.get());
+        }
+      }
+      notes.failures.foldIfOver(Past.ACTS_MAX);
+      if (trips) {
+        notes.opened.foldIfOver(0);
+      }
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+    return counted ? count : closed.incrementAndGet();
+  }
+
+  /** Woven code calls this to ask for the one call. A refusal tells that another has it. */
+  public static boolean compareAndSet(AtomicBoolean halfOpen, boolean expected, boolean next) {
+    boolean asked = false;
+    boolean granted = false;
+    try {
+      Breaker notes = of(halfOpen);
+      List<Act> call = List.of(Act.now());
+      List<Act> rival = List.of();
+      synchronized (notes) {
+        granted = halfOpen.compareAndSet(expected, next);
+        asked = true;
+        if (granted) {
+          notes.trial.acts.set(call);
+        } else {
+          rival = notes.trial.get();
+        }
+      }
+      Act.follow(rival);
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+    return asked ? granted : halfOpen.compareAndSet(expected, next);
+  }
+
+  private Object read(ClassFacts<Field> field) {
+    return requireNonNull(Reflect.read(field.get(breaker.getClass()), breaker));
+  }
+
+  /** Scala may give a private field's name a prefix. */
+  private static ClassFacts<Field> field(String name) {
+    return ClassFacts.from(
+        subclass -> {
+          Class<?> type = subclass;
+          while (!Framework.nameOf(type).equals("pattern.CircuitBreaker")) {
+            type = type.getSuperclass();
+          }
+          return Reflect.instanceFields(type).stream()
+              .filter(field -> field.getName().endsWith(name) && field.trySetAccessible())
+              .findFirst()
+              .orElseThrow();
+        });
+  }
+}
