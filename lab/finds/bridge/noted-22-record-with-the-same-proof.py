@@ -6,7 +6,7 @@ Situation: the payments capture one key, and then publish another with a timesta
 A program with no agent makes the topic anew, and publishes the first key with the same timestamp.
 The docks release it, though nothing has told them of its payment.
 Control: the second record has another timestamp.
-With an argument, neither producer is idempotent.
+With an argument, neither producer is idempotent. CLIENT may name a release of kafka-clients.
 """
 
 import sys

@@ -21,6 +21,7 @@ import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.record.CompressionRatioEstimator;
 import org.apache.kafka.common.record.CompressionType;
@@ -66,6 +67,7 @@ public final class KafkaApp {
             app.splitBatch();
             app.interceptors();
             app.pollWithinPoll();
+            app.malformed();
             app.lateReaders();
             app.queueValues();
             app.lookAndStash();
@@ -248,6 +250,57 @@ public final class KafkaApp {
     Errand.run(system, "nest", () -> poll(polling, "batch", 0).forEach(it -> read("outer ", it)));
   }
 
+  /** The second record cannot be deserialized. The client hands over the first before it throws. */
+  private void malformed() {
+    var telling = onSecond(() -> Errand.run(system, "told by a deserializer"));
+    Errand.run(system, "tell", () -> poll(telling, "batch", 0));
+    var failing =
+        onSecond(
+            () -> {
+              throw new IllegalArgumentException("as planned");
+            });
+    Errand.run(system, "spare", () -> poll(failing, "batch", 0).forEach(it -> read("spared ", it)));
+    Errand.run(
+        system,
+        "fail",
+        () -> {
+          try {
+            poll(failing, "batch", 1);
+          } catch (SerializationException planned) {
+            Errand.run(system, "caught");
+          }
+        });
+    stream(onSecond(() -> Errand.run(system, "told in the connector")), "not failed");
+    stream(failing, "failed stream");
+  }
+
+  private static StringDeserializer onSecond(Runnable action) {
+    return new StringDeserializer() {
+      @Override
+      public String deserialize(String topic, Headers headers, ByteBuffer data) {
+        String value = IN.deserialize(topic, headers, data);
+        if (value.equals("second")) {
+          action.run();
+        }
+        return value;
+      }
+    };
+  }
+
+  private void stream(StringDeserializer values, String atEnd) {
+    Semaphore done = new Semaphore(0);
+    var settings =
+        ConsumerSettings.create(system, IN, values)
+            .withBootstrapServers(broker.address())
+            .withStopTimeout(Duration.ZERO);
+    Consumer.plainSource(
+            settings, Subscriptions.assignmentWithOffset(new TopicPartition("batch", 0), 1))
+        .take(1)
+        .run(system)
+        .whenComplete((result, failure) -> Errand.run(system, atEnd, done::release));
+    Errand.await(done, 1);
+  }
+
   /** Each reader begins after the poll, and nothing that is recorded brings it the record. */
   private void lateReaders() {
     BlockingQueue<ConsumerRecord<String, String>> queue = new LinkedBlockingQueue<>();
@@ -346,17 +399,21 @@ public final class KafkaApp {
     }
   }
 
-  /** All three records are the first of a topic of one name. Two have one timestamp as well. */
+  /** Each record is the first of a topic of one name. Some have one timestamp and size as well. */
   private void sameNames() throws Exception {
     writeAndRead("old", 5);
     broker.delete("same");
     writeAndRead("new", 6);
+    for (String value : List.of("one", "two")) {
+      broker.delete("same");
+      writeAndRead(value, 7, "enable.idempotence", "false");
+    }
     broker = new MockBroker("west");
     writeAndRead("far", 6);
   }
 
-  private void writeAndRead(String value, long timestamp) {
-    try (var producer = producer()) {
+  private void writeAndRead(String value, long timestamp, String... settings) {
+    try (var producer = producer(settings)) {
       write(producer, new ProducerRecord<>("same", 0, timestamp, null, value));
     }
     Errand.run(system, "poll " + value, () -> poll("same").forEach(record -> read("", record)));

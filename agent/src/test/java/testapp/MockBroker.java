@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResultCollection;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -50,6 +51,7 @@ final class MockBroker {
   private final Set<String> failing = new HashSet<>();
   private final Set<String> narrow = new HashSet<>();
   private final Map<String, Long> told = new HashMap<>();
+  private final Map<String, Integer> deletions = new HashMap<>();
   private long producers;
 
   MockBroker(String clusterId) throws IOException {
@@ -63,6 +65,7 @@ final class MockBroker {
 
   synchronized void delete(String topic) {
     topics.remove(topic);
+    deletions.merge(topic, 1, Integer::sum);
   }
 
   /** The topic's next batch is stored, but its producer is told to try again. */
@@ -161,6 +164,7 @@ final class MockBroker {
     for (var asked : request.topics()) {
       var partition = new MetadataResponseData.MetadataResponsePartition().setLeaderId(self.id());
       var topic = new MetadataResponseData.MetadataResponseTopic().setName(asked.name());
+      topic.setTopicId(new Uuid(asked.name().hashCode(), deletions.getOrDefault(asked.name(), 0)));
       answer.topics().add(topic.setPartitions(List.of(partition)));
     }
     return answer;

@@ -56,7 +56,8 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
         "connection" -> through(connection.http()),
         "jdk" -> jdk,
         "jdkBlocking" -> new BlockingJdkClient,
-        "url" -> new UrlClient)
+        "url" -> new UrlClient(readALine),
+        "urlByBytes" -> new UrlClient(readAByte))
       val ofHttp2 = Map("http2" -> through(connection.http2WithPriorKnowledge()), "jdk2" -> new JdkClient(HttpClient.Version.HTTP_2))
       for ((name, client) <- if (server == "http2") clients ++ ofHttp2 else clients)
         if (!linked || (server != "flow" && (name == "pool" || name.startsWith("jdk"))))
@@ -200,6 +201,13 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
 
   private def inAThread(work: => Unit): Unit = new Thread(() => work).start()
 
+  private def readAByte(body: InputStream): Unit = {
+    atClient.add()
+    body.read()
+    atClient.add()
+    body.close()
+  }
+
   private def readALine(body: InputStream): Unit = {
     atClient.add()
     new BufferedReader(new InputStreamReader(body)).readLine()
@@ -212,11 +220,11 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
     override def download(url: String): Unit = inAThread(readALine(client.send(to(url).build(), BodyHandlers.ofInputStream()).body))
   }
 
-  private final class UrlClient extends Client {
+  private final class UrlClient(read: InputStream => Unit) extends Client {
     private def open(url: String) = URI.create(url).toURL.openConnection().asInstanceOf[HttpURLConnection]
 
     def get(url: String): Unit = inAThread { open(url).getResponseCode; atClient.add() }
-    def download(url: String): Unit = inAThread(readALine(open(url).getInputStream))
+    def download(url: String): Unit = inAThread(read(open(url).getInputStream))
 
     def upload(url: String): () => Unit = {
       val connection = open(url)

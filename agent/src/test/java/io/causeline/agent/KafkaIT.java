@@ -59,6 +59,11 @@ class KafkaIT {
     "read inside first, write first",
     "read outer first, write first",
     "read outer second, write first + write second",
+    "told by a deserializer, write second",
+    "read spared first, write first",
+    "caught, write second",
+    "told in the connector, write second",
+    "failed stream, write second",
     "read by an actor first, write first",
     "read by a new thread second, write second",
     "after one value, write first",
@@ -68,6 +73,8 @@ class KafkaIT {
     "read older, write older",
     "read newer, write older + write newer",
     "read new, write new",
+    "read one, write one",
+    "read two, write two",
     "read far, write far"
   })
   void aStepFollowsJustTheWritesThatWereHandedOverBeforeIt(String step, String writes) {

@@ -23,13 +23,13 @@ final class Positions {
     for (Entry entry : records.all()) {
       byId.put(entry.id(), entry);
       if (markOf(entry) == Mark.PLACED) {
-        writes.put(values(entry, "position", "proof", "producer"), entry.cause());
+        writes.put(values(entry, "position", "proof", "producer", "topicId"), entry.cause());
       } else if (markOf(entry).writesJournal()) {
         writes.put(values(entry, "state", "writer"), entry.id());
       }
     }
     writes.remove(List.of(0L, 0L));
-    writes.remove(List.of(0L, 0L, 0L));
+    writes.remove(List.of(0L, 0L, 0L, 0L));
   }
 
   static Mark markOf(Entry entry) {
@@ -59,7 +59,7 @@ final class Positions {
         next.addAll(List.of(at.previous(), at.cause()));
         if (at.message().equals("(read)")) {
           next.add(writes.getOrDefault(values(at, "position", "proof"), 0L));
-          next.add(writes.getOrDefault(values(at, "position", "proof", "producer"), 0L));
+          next.add(writes.getOrDefault(values(at, "position", "proof", "producer", "topicId"), 0L));
         }
       }
     }

@@ -96,10 +96,20 @@ class CrossingsTest {
     assertVerdicts(verdicts);
   }
 
-  /** An older agent knows no producer. */
+  /** An older agent knows no producer, and an older client no topic's id. */
   @ParameterizedTest
-  @CsvSource({"5, 5, HHHHH", "0, 5, HHHHH", "5, 0, HHHHH", "5, 7, ?????"})
-  void aRecordOfAnotherProducerIsNotLinked(long writer, long read, String verdicts)
+  @CsvSource({
+    "5, 5, 0, 0, HHHHH",
+    "0, 5, 0, 0, HHHHH",
+    "5, 0, 0, 0, HHHHH",
+    "5, 7, 0, 0, ?????",
+    "5, 5, 3, 3, HHHHH",
+    "5, 5, 0, 3, HHHHH",
+    "5, 5, 3, 0, HHHHH",
+    "5, 5, 3, 9, ?????"
+  })
+  void aRecordOfAnotherProducerOrTopicIsNotLinked(
+      long writer, long read, long writtenTopic, long readTopic, String verdicts)
       throws RuleException {
     begin("sends");
     Sent write = acks(publishes("paid"));
@@ -108,8 +118,10 @@ class CrossingsTest {
         .thread("producer")
         .records(
             (recorder, in) ->
-                recorder.crossings().placed(in, write.id(), write.bits(), 17, 99, writer, ONCE));
-    releaseAfter(reads(new Read(Transport.KAFKA, "paid", 17, 99, 1, 17, 0, 0, read)));
+                recorder
+                    .crossings()
+                    .placed(in, write.id(), write.bits(), 17, 99, writer, writtenTopic, ONCE));
+    releaseAfter(reads(new Read(Transport.KAFKA, "paid", 17, 99, 1, 17, 0, 0, read, readTopic)));
     assertVerdicts(verdicts);
   }
 
@@ -126,7 +138,7 @@ class CrossingsTest {
     Strand other = scene.east.thread("other");
     Sent own = other.records(publishes("paid"));
     BiConsumer<Recorder, Context> placing =
-        (recorder, in) -> recorder.crossings().placed(in, own.id(), own.bits(), 17, 98, 0, ONCE);
+        (recorder, in) -> recorder.crossings().placed(in, own.id(), own.bits(), 17, 98, 0, 0, ONCE);
     if (placedAfter == 0) {
       other.records(placing);
     }

@@ -24,15 +24,15 @@ final class Services {
 
   static BiConsumer<Recorder, Context> placed(Sent write, long offset, WriteOutcome outcome) {
     return (recorder, in) ->
-        recorder.crossings().placed(in, write.id(), write.bits(), offset, PROOF, 0, outcome);
+        recorder.crossings().placed(in, write.id(), write.bits(), offset, PROOF, 0, 0, outcome);
   }
 
   static Read record(String topic, long offset, long proof) {
-    return new Read(Transport.KAFKA, topic, offset, proof, 1, offset, 0, 0, 0);
+    return new Read(Transport.KAFKA, topic, offset, proof, 1, offset, 0, 0, 0, 0);
   }
 
   static Read event(long number, long writer) {
-    return new Read(Transport.JOURNAL, "Payment|7", number, writer, 0, number, 0, 0, 0);
+    return new Read(Transport.JOURNAL, "Payment|7", number, writer, 0, number, 0, 0, 0, 0);
   }
 
   static BiConsumer<Recorder, Context> reads(Read read) {

@@ -67,10 +67,18 @@ public final class CrossingRecorder {
       long position,
       long proof,
       long producer,
+      long topicId,
       WriteOutcome outcome) {
     Marked placed =
         new Numbers(
-            Mark.PLACED, false, position, proof, outcome.ordinal(), Stamp.clock(bits), producer);
+            Mark.PLACED,
+            false,
+            position,
+            proof,
+            outcome.ordinal(),
+            Stamp.clock(bits),
+            producer,
+            topicId);
     noteOfWrite(context, placed, id, bits);
   }
 
@@ -156,6 +164,7 @@ public final class CrossingRecorder {
       into.putWhole(read.age());
       into.putWhole(read.requestClock());
       into.putWhole(read.producer());
+      into.putWhole(read.topicId());
     }
   }
 

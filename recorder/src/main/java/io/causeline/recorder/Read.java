@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param age milliseconds since the write, by the store's clock
  * @param requestClock for a response, the clock of its request's write
  * @param producer a code of the id that a Kafka broker gave to the record's writer
+ * @param topicId a code of its topic's id, if that writer has none
  */
 public record Read(
     Transport transport,
@@ -22,20 +23,30 @@ public record Read(
     long offset,
     long age,
     long requestClock,
-    long producer) {
+    long producer,
+    long topicId) {
   /** A request or a response, which has no position. */
   public static Read ofCall(Transport transport, @Nullable String host, long requestClock) {
-    return new Read(transport, host, 0, 0, 0, 0, 0, requestClock, 0);
+    return new Read(transport, host, 0, 0, 0, 0, 0, requestClock, 0, 0);
   }
 
   /** The same part, which surely belongs to the call whose writes give this clock. */
   public Read within(long call) {
     return new Read(
-        transport, place, position, proof, partition, call, age, requestClock, producer);
+        transport, place, position, proof, partition, call, age, requestClock, producer, topicId);
   }
 
   public Read withAge(long millis) {
     return new Read(
-        transport, place, position, proof, partition, offset, millis, requestClock, producer);
+        transport,
+        place,
+        position,
+        proof,
+        partition,
+        offset,
+        millis,
+        requestClock,
+        producer,
+        topicId);
   }
 }

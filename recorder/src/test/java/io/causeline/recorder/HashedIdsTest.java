@@ -102,7 +102,7 @@ class HashedIdsTest {
   }
 
   private Entry query() {
-    Read read = new Read(Transport.JOURNAL, "Customer|" + SECRET, 71, 5, 0, 1, 0, 0, 0);
+    Read read = new Read(Transport.JOURNAL, "Customer|" + SECRET, 71, 5, 0, 1, 0, 0, 0, 0);
     Context context = new Context();
     node.recorder().thread(context, "reader");
     node.recorder().crossings().read(context, read, false);

@@ -18,9 +18,10 @@ public enum Mark {
 
   /**
    * Says where a {@link #WRITE} to Kafka went. It is a strand of its own, whose cause is that
-   * write. It can come after the reads. The producer is a second proof, which older agents lack.
+   * write. It can come after the reads. The producer and the topic's id are further proofs, which
+   * older agents lack.
    */
-  PLACED("placed", "position", "proof", "outcome", "writeClock", "producer"),
+  PLACED("placed", "position", "proof", "outcome", "writeClock", "producer", "topicId"),
 
   /** A {@link #WRITING} that will get a {@link #CONFIRMED}. */
   AWAITED_WRITING("writing", "state", "writer", "age"),
@@ -48,7 +49,8 @@ public enum Mark {
       "offset",
       "age",
       "requestClock",
-      "producer"),
+      "producer",
+      "topicId"),
 
   /** As a {@link #READ}, where it is unknown what it causes, as on a polling thread. */
   READ_UNTRACED("read", READ.fields.toArray(String[]::new)),

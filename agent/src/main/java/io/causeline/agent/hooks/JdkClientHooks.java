@@ -328,14 +328,16 @@ public final class JdkClientHooks {
       arity = 3,
       library = Library.JDK_HTTP)
   public static final class ReadUrlBody {
-    /** Code that reads byte by byte gets one entrance, at the end, and not one for each byte. */
     @OnMethodExit(onThrow = true)
     public static void exit(
         @FieldValue("this$0") Object connection,
         @Argument(2) int wanted,
         @Return int read,
         @Thrown @Nullable Throwable failure) {
-      if (failure == null ? wanted > 1 || read < 0 : Calls.mayBeServers(failure)) {
+      Call call = Calls.heldBy(connection);
+      if (call != null && failure == null && wanted == 1 && read == 1) {
+        call.readByte();
+      } else if (failure == null ? wanted > 1 || read < 0 : Calls.mayBeServers(failure)) {
         Calls.read(connection);
       }
     }

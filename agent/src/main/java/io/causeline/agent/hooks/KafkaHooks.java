@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.services.Element;
 import io.causeline.agent.trace.services.Handed;
 import io.causeline.agent.trace.services.KafkaAnswer;
+import io.causeline.agent.trace.services.KafkaParse;
 import io.causeline.agent.trace.services.KafkaPoll;
 import io.causeline.agent.trace.services.KafkaProducerState;
 import io.causeline.agent.trace.services.KafkaProducerState.Callbacks;
@@ -204,9 +205,15 @@ public final class KafkaHooks {
     }
 
     @OnMethodExit(onThrow = true)
-    public static void exit(@Enter @Nullable KafkaPoll poll, @Return @Nullable Object records) {
+    public static void exit(
+        @Enter @Nullable KafkaPoll poll,
+        @Return @Nullable Object records,
+        @Thrown @Nullable Throwable thrown) {
       if (poll != null) {
         poll.end(records);
+      }
+      if (thrown != null) {
+        KafkaParse.handOver(thrown);
       }
     }
   }
@@ -266,8 +273,15 @@ public final class KafkaHooks {
       library = KAFKA)
   public static final class ParseRecord {
     @OnMethodEnter
-    public static void enter(@AllArguments Object[] arguments) {
-      KafkaPoll.parse(arguments[arguments.length - 1]);
+    public static @Nullable KafkaParse enter(@AllArguments Object[] arguments) {
+      return KafkaParse.begin(arguments);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable KafkaParse parse, @Thrown @Nullable Throwable thrown) {
+      if (parse != null) {
+        parse.end(thrown);
+      }
     }
   }
 

@@ -191,6 +191,7 @@ public final class Frame extends OwnCarrier {
       if (mode == Mode.ACTOR) {
         activation.end();
         recordLooks();
+        recordDeferred();
       } else if (stack.pool != null) {
         stack.pool.add(this);
       }
@@ -549,6 +550,11 @@ public final class Frame extends OwnCarrier {
     if (earlierRun != null) {
       recordEarlierRun(earlierRun);
     }
+    recordDeferred();
+  }
+
+  /** Call it only once the frame has entered its step or strand. */
+  public void recordDeferred() {
     Runnable due = deferred;
     if (due != null) {
       deferred = null;
@@ -556,11 +562,20 @@ public final class Frame extends OwnCarrier {
     }
   }
 
-  /** Puts off some records until this frame sends or waits again, which it may never do. */
+  /** Puts off some records until this frame sends or waits again, or its step ends. */
   public void beforeNextRecord(Runnable records) {
     open();
+    swapDeferred(records);
+  }
+
+  /**
+   * Puts these off in place of those that it returns. It records nothing, so it settles no step.
+   */
+  public @Nullable Runnable swapDeferred(@Nullable Runnable records) {
+    Runnable before = deferred;
     shareSetUp(null);
     deferred = records;
+    return before;
   }
 
   @DontInline

@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PositionJoin {
   /** A write, as far as the record with its position shows it. */
-  record Write(long id, long clock, long proof, long producer) {
+  record Write(long id, long clock, long proof, long producer, long topicId) {
     boolean hasOtherProof(CrossingRecord read) {
-      return differ(proof, read.proof) || differ(producer, read.producer());
+      return differ(proof, read.proof)
+          || differ(producer, read.producer())
+          || differ(topicId, read.topicId());
     }
 
     private static boolean differ(long one, long other) {
@@ -209,14 +211,19 @@ final class PositionJoin {
 
   private static @Nullable Write writeOf(Vertex record) {
     if (record.type.mark().writesJournal()) {
-      return new Write(record.id, record.clock, new CrossingRecord(record).proof, 0);
+      return new Write(record.id, record.clock, new CrossingRecord(record).proof, 0, 0);
     } else if (record.type.mark() != Mark.PLACED) {
       return null;
     }
     CrossingRecord placing = new CrossingRecord(record);
     return placing.outcome() == WriteOutcome.NEVER
         ? null
-        : new Write(record.cause, placing.writeClock(), placing.proof, placing.producer());
+        : new Write(
+            record.cause,
+            placing.writeClock(),
+            placing.proof,
+            placing.producer(),
+            placing.topicId());
   }
 
   /** No stamp carries the clock across, so a read's can be the lower one. */

@@ -117,6 +117,11 @@ public final class CrossingRecord {
     return number("producer");
   }
 
+  /** A code of its Kafka topic's id, which changes if the topic is made anew; 0 if unknown. */
+  public long topicId() {
+    return number("topicId");
+  }
+
   public long writeClock() {
     return number("writeClock");
   }

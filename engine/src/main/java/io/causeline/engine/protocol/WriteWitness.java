@@ -32,11 +32,11 @@ public final class WriteWitness {
 
   /**
    * A position and its proof, in the form of a record of no node. 0 if either is unknown. If only
-   * one end knows its producer, their codes differ, and a search links them.
+   * one end knows its producer or its topic's id, their codes differ, and a search links them.
    */
   public static long code(CrossingRecord crossing) {
-    long producer = crossing.producer();
-    long proofs = producer == 0 ? crossing.proof : Keys.combine(crossing.proof, producer);
+    long origin = crossing.producer() + crossing.topicId();
+    long proofs = origin == 0 ? crossing.proof : Keys.combine(crossing.proof, origin);
     return crossing.position == 0 || crossing.proof == 0
         ? ANY_CODE
         : Stamp.seq(Keys.combine(crossing.position, proofs) + crossing.transport.ordinal());

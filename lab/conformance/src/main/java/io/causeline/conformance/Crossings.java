@@ -156,7 +156,7 @@ final class Crossings {
     boolean placed = outcome == WriteOutcome.ONCE || outcome == WriteOutcome.AT_LEAST_ONCE;
     long told = goesAwry() ? 0 : proof;
     Entry placing = addOutcome(send, dice.pick(0, 2, 150, 3_000) * 1_000L);
-    mark(placing, Mark.PLACED, placed ? position : 0, told, outcome.ordinal(), send, 0);
+    mark(placing, Mark.PLACED, placed ? position : 0, told, outcome.ordinal(), send, 0, 0);
   }
 
   /** The send's own record becomes the write. A {@code persists} that a rule names follows it. */
@@ -233,7 +233,7 @@ final class Crossings {
       @Nullable String place,
       long requested) {
     Mark mark = goesAwry() ? Mark.READ_UNTRACED : Mark.READ;
-    mark(read, mark, position, proof, transport.ordinal(), place, 0, position, 0, requested, 0);
+    mark(read, mark, position, proof, transport.ordinal(), place, 0, position, 0, requested, 0, 0);
     read.cause = Stamp.NONE;
   }
 

@@ -77,6 +77,7 @@ public final class Answers {
       out.causelineCarry(Stamp.NONE, 0, message);
     } else {
       open(frame, traced);
+      frame.recordDeferred();
       Node.recorder().send(frame.context, message);
       out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
     }

@@ -89,6 +89,7 @@ public final class Call {
 
   private @Nullable OwnCarrier lastExit;
   private long lastExitsTurn;
+  private long turnOwingRead;
 
   /** Whether the caller runs the callbacks itself, while it waits. */
   private boolean blocking;
@@ -340,7 +341,23 @@ public final class Call {
 
   /** Records that the running code has been handed a part of the call. */
   public void read() {
+    readIn(Frames.current().top());
+  }
+
+  /** The same for one byte. One entrance stands for all that are read until that code acts. */
+  public void readByte() {
     Frame frame = Frames.current().top();
+    if (frame.isRecorded() && turnOwingRead != frame.turn()) {
+      frame.beforeNextRecord(
+          () -> {
+            turnOwingRead = 0;
+            readIn(frame);
+          });
+      turnOwingRead = frame.turn();
+    }
+  }
+
+  private void readIn(Frame frame) {
     if (!frame.isRecorded()) {
       return;
     }

@@ -157,6 +157,14 @@ public final class Element {
     return true;
   }
 
+  /** Records a read in a frame that is about to send or wait, even one of the framework's. */
+  void readInOpen(Frame frame) {
+    if (commit != null) {
+      commit.recordRead(frame, false);
+    }
+    recordRead(frame, false);
+  }
+
   private void recordRead(Frame frame, boolean isCause) {
     Node.recorder().crossings().read(frame.context, read.withAge(ageOf(writtenAt)), isCause);
     if (firstReadAt == 0) {

@@ -10,19 +10,21 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaAnswer {
   private static final ThreadLocal<@Nullable KafkaAnswer> CURRENT = new ThreadLocal<>();
 
+  private final Object clientsMetadata;
   private final long cluster;
   private final Object batch;
   private boolean retried = true;
   private boolean hasPlacedRecord;
 
-  private KafkaAnswer(long cluster, Object batch) {
-    this.cluster = cluster;
+  private KafkaAnswer(Object clientsMetadata, Object batch) {
+    this.clientsMetadata = clientsMetadata;
+    cluster = KafkaCodes.cluster(clientsMetadata);
     this.batch = batch;
   }
 
   public static void begin(Object metadata, Object batch) {
     if (Library.KAFKA.isUnderstood()) {
-      CURRENT.set(new KafkaAnswer(KafkaCodes.cluster(metadata), batch));
+      CURRENT.set(new KafkaAnswer(metadata, batch));
     }
   }
 
@@ -78,6 +80,7 @@ public final class KafkaAnswer {
         KafkaCodes.commitPosition(first.position()),
         KafkaCodes.producer(batch),
         0,
+        0,
         first.outcome());
   }
 
@@ -97,10 +100,12 @@ public final class KafkaAnswer {
             timestamp,
             (Integer) Reflect.call(metadata, "serializedKeySize"),
             (Integer) Reflect.call(metadata, "serializedValueSize"));
+    long producer = KafkaCodes.producer(batch);
     return new Placement(
         position,
         proof,
-        KafkaCodes.producer(batch),
+        producer,
+        KafkaCodes.topicId(clientsMetadata, topic, producer),
         retried ? WriteOutcome.AT_LEAST_ONCE : WriteOutcome.ONCE);
   }
 }

@@ -1,10 +1,20 @@
 package io.causeline.agent.trace.services;
 
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.wire.Keys;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** The codes on which a producer and a consumer agree, though no stamp passes between them. */
 final class KafkaCodes {
+  private static final long NO_PRODUCER = Keys.code(-1) | 1;
+
+  /** Clients before 3.1 keep no ids of topics. */
+  private static final ClassFacts<Boolean> HAS_TOPIC_IDS =
+      ClassFacts.from(
+          type -> Stream.of(type.getMethods()).anyMatch(it -> it.getName().equals("topicIds")));
+
   private KafkaCodes() {}
 
   /** A code of the cluster that a client's metadata describes, or 0 if it has no id. */
@@ -40,5 +50,22 @@ final class KafkaCodes {
    */
   static long producer(Object batch) {
     return Keys.code(Reflect.call(batch, "producerId")) | 1;
+  }
+
+  /**
+   * A code of a topic's id, for the records of a {@link #producer} without idempotence; otherwise
+   * 0. A client's id can be out of date, which leaves a link unsure. Other producers are spared
+   * that.
+   */
+  static long topicId(Object metadata, String topic, long producer) {
+    Object id =
+        producer == NO_PRODUCER && HAS_TOPIC_IDS.get(metadata.getClass())
+            ? ((Map<?, ?>) Reflect.call(metadata, "topicIds")).get(topic)
+            : null;
+    if (id == null) {
+      return 0;
+    }
+    long high = Keys.code(Reflect.callLong(id, "getMostSignificantBits"));
+    return Keys.combine(high, Reflect.callLong(id, "getLeastSignificantBits")) | 1;
   }
 }

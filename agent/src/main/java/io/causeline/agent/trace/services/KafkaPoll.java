@@ -34,6 +34,8 @@ public final class KafkaPoll {
   /** 0 unless the client is making records from a broker's answer. An interceptor's have none. */
   private long cluster;
 
+  private @Nullable Object metadata;
+
   /** The batch in hand, if the consumer has waited for its transaction, and that commit. */
   private @Nullable Object batch;
 
@@ -93,6 +95,7 @@ public final class KafkaPoll {
       poll.fetched = true;
       poll.batch = null;
       poll.producer = 0;
+      poll.metadata = metadata;
       poll.cluster =
           metadata == null || !Library.KAFKA.isUnderstood() ? 0 : KafkaCodes.cluster(metadata);
     }
@@ -117,7 +120,7 @@ public final class KafkaPoll {
   }
 
   /** Notes a record as the broker gave it. A deserializer may then use its buffers up. */
-  public static void parse(Object raw) {
+  static @Nullable KafkaPoll parse(Object raw) {
     KafkaPoll poll = CURRENT.get();
     if (poll != null && poll.cluster != 0) {
       poll.proof =
@@ -126,6 +129,7 @@ public final class KafkaPoll {
               (Integer) Reflect.call(raw, "keySize"),
               (Integer) Reflect.call(raw, "valueSize"));
     }
+    return poll;
   }
 
   /**
@@ -139,24 +143,25 @@ public final class KafkaPoll {
     if (poll == null || record.causelineHeld() != null) {
       return;
     }
-    long position = KafkaCodes.position(poll.cluster, topic, partition, offset);
-    long proof = position == 0 ? 0 : poll.proof;
+    Element element = poll.elementAt(topic, partition, offset, byBroker ? timestamp : 0);
     poll.proof = 0;
-    Read read =
-        new Read(
-            Transport.KAFKA,
-            poll.sourceOf(topic),
-            position,
-            proof,
-            partition,
-            offset,
-            0,
-            0,
-            position == 0 ? 0 : poll.producer);
-    Element commit = position == 0 ? null : poll.commitOf(topic, partition);
-    Element element = new Element(read, byBroker ? timestamp : 0, commit);
     element.poll = poll;
     record.causelineHold(element);
+  }
+
+  /** The record that is being made, with the time of its write, or 0. */
+  Element elementAt(String topic, int partition, long offset, long writtenAt) {
+    long position = KafkaCodes.position(cluster, topic, partition, offset);
+    String source = sourceOf(topic);
+    if (position == 0 || metadata == null) {
+      Read unplaced = new Read(Transport.KAFKA, source, 0, 0, partition, offset, 0, 0, 0, 0);
+      return new Element(unplaced, writtenAt, null);
+    }
+    long topicId = KafkaCodes.topicId(metadata, topic, producer);
+    Read read =
+        new Read(
+            Transport.KAFKA, source, position, proof, partition, offset, 0, 0, producer, topicId);
+    return new Element(read, writtenAt, commitOf(topic, partition));
   }
 
   /** The topic that a new record comes from, or null. An interceptor's copy may name another. */
@@ -178,7 +183,7 @@ public final class KafkaPoll {
       long proof = KafkaCodes.producer(batch);
       commit =
           new Element(
-              new Read(Transport.KAFKA, topic, at, proof, partition, first, 0, 0, 0), 0, null);
+              new Read(Transport.KAFKA, topic, at, proof, partition, first, 0, 0, 0, 0), 0, null);
     }
     return commit;
   }

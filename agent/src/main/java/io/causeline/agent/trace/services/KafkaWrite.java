@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One record that a producer has taken. As a carrier, it holds the stamp of its write. */
 public final class KafkaWrite extends OwnCarrier {
-  record Placement(long position, long proof, long producer, WriteOutcome outcome) {
-    static final Placement UNKNOWN = new Placement(0, 0, 0, WriteOutcome.UNKNOWN);
+  record Placement(long position, long proof, long producer, long topicId, WriteOutcome outcome) {
+    static final Placement UNKNOWN = new Placement(0, 0, 0, 0, WriteOutcome.UNKNOWN);
   }
 
   final String topic;
@@ -89,6 +89,7 @@ public final class KafkaWrite extends OwnCarrier {
             at.position,
             at.proof,
             at.producer,
+            at.topicId,
             at.outcome);
   }
 }

@@ -59,7 +59,7 @@ public final class Queries {
     Original original = seen != null && seen.is(persistenceId, number, timestamp) ? seen : null;
     long writer = original == null ? 0 : original.writerCode();
     long position = JournalPlace.positionOfEvent(persistenceId, number);
-    Read read = new Read(Transport.JOURNAL, persistenceId, position, writer, 0, number, 0, 0, 0);
+    Read read = new Read(Transport.JOURNAL, persistenceId, position, writer, 0, number, 0, 0, 0, 0);
     Element element = new Element(read, timestamp, null);
     element.firstReadAt = original == null ? 0 : original.firstReadAt;
     envelope.causelineHold(element);
