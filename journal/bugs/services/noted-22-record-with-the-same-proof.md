@@ -12,10 +12,13 @@ We had feared a change of format. But shapes name their own fields, and a witnes
 | Other option, not built | Why not |
 |---|---|
 | A hash of the bytes | It tells of the payload, and equal records still defeat it |
-| The topic's id | Clients before 3.1 do not know it, and a producer's can be out of date by minutes |
+| The topic's id alone | Clients before 3.1 do not know it, and a producer's can be out of date by minutes |
 
 **Cost.** Each Kafka read and placing has one more number. While only one end has a new agent, each verdict across that topic takes a search. Neither was timed.
 
-**What is open (noted-22b).** Producers without idempotence all have the id -1. Their records are told apart only as before.
+**Without idempotence (noted-22b).** Such producers all have the id -1, so their records have a third proof, a code of the topic's id. It too is compared only if both ends have it.
+It could not take the producer's place: an old client's record would then fit any producer, or no newer client. A client whose id is out of date gives suspects until it fetches its metadata again.
 
-**Tests.** `CrossingsTest.aRecordOfAnotherProducerIsNotLinked`. `KafkaIT` now links only if both ends give one producer. Also `lab/finds/run noted-22`.
+**What is open (noted-22c).** Clients before 3.1 keep no topic's id. Only the payload could tell their records apart. To call all their links unsure would make a suspect of every verdict across a healthy topic.
+
+**Tests.** `CrossingsTest.aRecordOfAnotherProducerOrTopicIsNotLinked`. `KafkaIT` now links only if both ends give one producer and one topic's id. Also `lab/finds/run noted-22`.
