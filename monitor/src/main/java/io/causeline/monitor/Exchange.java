@@ -107,6 +107,7 @@ public final class Exchange {
     figures.put("logSeconds", stages.store.retentionMicros() / 1_000_000);
     figures.put("archiveBytes", stages.old.bytes());
     figures.put("archiveSeconds", stages.old.reachMicros() / 1_000_000);
+    figures.put(Figures.ARCHIVE_STOPPED, stages.old.isStopped() ? 1L : 0L);
     figures.put("stateBytes", stages.keys.stateBytes());
     figures.put("partitionsCheckedLate", (long) stages.partitionsCheckedLate());
     figures.put("workLagMs", stages.keys.workLagMicros() / 1_000);

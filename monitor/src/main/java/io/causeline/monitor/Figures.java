@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This process's own figures, which heartbeats carry to the other monitors' status pages. */
 final class Figures {
+  static final String ARCHIVE_STOPPED = "archiveStopped";
   static final String CPU_MICROS = "cpuMicros";
 
   private final OperatingSystemMXBean system =

@@ -110,6 +110,7 @@ final class StatusPage {
             view.health().warning(),
             credentials == null ? null : credentials.warning(),
             idlers(view),
+            stoppedArchives(),
             view.mayLackNodes()
                 ? "the restored list of nodes may lack some, so verdicts across calls, topics and"
                     + " journals stay unchecked until you run `causeline nodes all-back`"
@@ -128,6 +129,16 @@ final class StatusPage {
         ? null
         : "some monitors run but take no part, and their own status says why: "
             + String.join(", ", names);
+  }
+
+  private @Nullable String stoppedArchives() {
+    List<String> names =
+        new ArrayList<>(stages.old.isStopped() ? List.of(peers.self()) : List.of());
+    peers.live().stream()
+        .filter(peer -> peer.details().figures().getOrDefault(Figures.ARCHIVE_STOPPED, 0L) != 0)
+        .forEach(peer -> names.add(peer.name()));
+    names.sort(null);
+    return CopyCounts.stoppedArchives(names, peers.members().size(), stages.old.copies());
   }
 
   private @Nullable String replacements() {

@@ -106,6 +106,11 @@ final class ArchiveRoom {
     return !isShort && !fails;
   }
 
+  /** False while writes fail, or a shortage has lasted for more than a moment. */
+  boolean keepsNewSlices() {
+    return !handsOver && !fails;
+  }
+
   /** Whether a further copy would soon push out an older one. */
   boolean isCrowded() {
     return archive.fullness() > CROWDED_FULLNESS || capacityAtDrop != Long.MAX_VALUE;

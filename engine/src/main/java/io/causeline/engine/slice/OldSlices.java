@@ -86,6 +86,7 @@ public final class OldSlices {
   private volatile long bytes;
   private volatile long firstSlice;
   private volatile boolean hasItsShare;
+  private volatile boolean isStopped;
 
   /**
    * @param files is asked once the slices' owner has taken a turn
@@ -117,6 +118,16 @@ public final class OldSlices {
   /** Whether it has fetched the old slices that have too few copies. Any thread may ask. */
   public boolean hasItsShare() {
     return hasItsShare;
+  }
+
+  /** Whether its disk is too short for new slices, or fails. Any thread may ask. */
+  public boolean isStopped() {
+    return isStopped;
+  }
+
+  /** How many archives should hold each slice. */
+  public int copies() {
+    return config.archiveCopies;
   }
 
   /**
@@ -245,7 +256,9 @@ public final class OldSlices {
       hasItsShare = open.repair.hasItsShare() || known.roster().isEmpty();
       bytes = open.archive.bytes();
       firstSlice = open.archive.firstSlice();
+      isStopped = !open.room.keepsNewSlices();
     } catch (IOException failure) {
+      isStopped = true;
       noteFailure(open, failure);
     }
     if (question != null) {

@@ -141,6 +141,23 @@ class ArchiveCopiesTest {
   }
 
   @Test
+  void anArchiveSaysThatItIsStoppedWhileItsDiskFailsOrStaysShort() {
+    var cluster = new ArchiveCluster(3, 3, ROOMY);
+    cluster.pass(5);
+    cluster.get(0).disk.fails = true;
+    cluster.get(1).disk.capacity = -ROOMY;
+    cluster.pass(10);
+    assertThat(cluster.running.values())
+        .map(it -> it.old.isStopped())
+        .containsExactly(true, true, false);
+
+    cluster.get(0).disk.fails = false;
+    cluster.get(1).disk.capacity = ROOMY;
+    cluster.pass(1);
+    assertThat(cluster.running.values()).noneMatch(it -> it.old.isStopped());
+  }
+
+  @Test
   void whatDisksThatStayFullGiveUpInTurnIsFetchedAgain() {
     var cluster = new ArchiveCluster(3, 3, ROOMY);
     cluster.pass(20);

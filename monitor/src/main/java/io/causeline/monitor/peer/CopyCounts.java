@@ -28,6 +28,16 @@ public final class CopyCounts {
             .formatted(fetching, members, Status.STOP_NO_MONITOR);
   }
 
+  /** What an operator should know of the monitors whose archives are stopped; null if none is. */
+  public static @Nullable String stoppedArchives(List<String> stopped, int members, int copies) {
+    if (stopped.isEmpty()) {
+      return null;
+    }
+    boolean areTooMany = members - stopped.size() < Math.min(copies, members);
+    return "the archives of %s store no new slices, since their disks are nearly full or fail%s"
+        .formatted(String.join(", ", stopped), areTooMany ? ": " + Status.STOP_NO_MONITOR : "");
+  }
+
   /** Whether these monitors have made all the copies that they can, and at least one of each. */
   public static boolean areWhole(View view, Collection<MonitorState> monitors) {
     List<MonitorState> withRoom = monitors.stream().filter(it -> !it.diskFails()).toList();
