@@ -33,6 +33,11 @@ final class LastingGaps {
     long postedAt;
     long statedAt;
     Instant through = Instant.MIN;
+
+    void forget(String id) {
+      held.remove(id);
+      posted.remove(id);
+    }
   }
 
   private final Set<String> open = new HashSet<>();
@@ -42,6 +47,7 @@ final class LastingGaps {
   boolean admit(News.OfGap news, long nanos) {
     Gap gap = news.gap();
     if (gap.to() == null) {
+      runs.values().forEach(run -> run.forget(gap.id()));
       return open.add(gap.id());
     }
     // The node's own gap has told of the loss, so all that it touches can be posted together.
@@ -54,6 +60,9 @@ final class LastingGaps {
     Run run = runs.computeIfAbsent(cause, it -> new Run());
     boolean goesOn = gap.to().isAfter(run.through);
     boolean known = run.posted.containsKey(gap.id()) || run.held.containsKey(gap.id());
+    // A gap that gains rules or nodes moves to another run. No earlier version may follow this one.
+    run.held.remove(gap.id());
+    runs.values().stream().filter(other -> !other.equals(run)).forEach(it -> it.forget(gap.id()));
     run.statedAt = nanos;
     run.through = goesOn ? gap.to() : run.through;
     if (begins) {
