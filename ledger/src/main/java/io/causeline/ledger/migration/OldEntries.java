@@ -96,6 +96,11 @@ public final class OldEntries {
     return entryFormat >= 9;
   }
 
+  /** Whether {@code ClauseAges} goes by the {@code actor} declarations of a set's earlier texts. */
+  public static boolean readsOldDeclarations(int entryFormat) {
+    return entryFormat >= 10;
+  }
+
   /** Whether one command decides on only some of the reports whose wait is over. */
   public static boolean limitsEndsOfWaits(int entryFormat) {
     return entryFormat >= 9;

@@ -2,9 +2,14 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredRules.Installed;
+import io.causeline.ledger.migration.OldDeclarations;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.Times;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -23,20 +28,23 @@ record ClauseAges(List<Age> all) {
    */
   record Age(String rule, String fingerprint, long sameSince, long triggerSince) {}
 
-  static ClauseAges of(StoredRules rules, Database.Source stored) {
+  static ClauseAges of(StoredRules rules, int entryFormat, Database.Source stored) {
+    Map<String, OldDeclarations> declarations = new HashMap<>();
     return Objects.requireNonNullElseGet(
         stored.get(Layout.CLAUSE_AGES, ClauseAges.class),
         () ->
             new ClauseAges(
-                rules.rules().stream().flatMap(rule -> agesOf(rule, rules, stored)).toList()));
+                rules.rules().stream()
+                    .flatMap(rule -> agesOf(rule, rules, entryFormat, stored, declarations))
+                    .toList()));
   }
 
   /** Call it before each change of the rules. Those of 0.1.0 first have their clauses named. */
-  static void keep(StoredRules rules, Database.Writing writing) {
+  static void keep(StoredRules rules, int entryFormat, Database.Writing writing) {
     if (!writing.has(Layout.CLAUSE_AGES)
         && !rules.rules().isEmpty()
         && rules.rules().stream().noneMatch(rule -> rule.clauses().isEmpty())) {
-      writing.put(Layout.CLAUSE_AGES, of(rules, writing));
+      writing.put(Layout.CLAUSE_AGES, of(rules, entryFormat, writing));
     }
   }
 
@@ -49,23 +57,33 @@ record ClauseAges(List<Age> all) {
         .toList();
   }
 
-  private static Stream<Age> agesOf(Installed rule, StoredRules rules, Database.Source stored) {
-    NavigableSet<Long> edits = new TreeSet<>();
-    SetHistory.read(stored, rules.tagsOf(rule.name()).set(), 0)
-        .forEach(version -> edits.add(Times.micros(version.appliedAt())));
-    return rule.clauses().stream().map(clause -> ageOf(clause, rule, edits));
-  }
-
   /**
    * Switching a rule on gives its clauses a new time, but they are as old as the edit before that.
    * The rule's own time outlasts every edit that keeps a clause, and so keeps the trigger.
    */
-  private static Age ageOf(InstalledClause clause, Installed rule, NavigableSet<Long> edits) {
-    long time = clause.installedAt();
-    return new Age(
-        rule.name(),
-        clause.fingerprint(),
-        Objects.requireNonNullElse(edits.floor(time), time),
-        edits.contains(time) ? time : rule.installedAt());
+  private static Stream<Age> agesOf(
+      Installed rule,
+      StoredRules rules,
+      int entryFormat,
+      Database.Source stored,
+      Map<String, OldDeclarations> declarations) {
+    String set = rules.tagsOf(rule.name()).set();
+    NavigableSet<Long> edits = new TreeSet<>();
+    SetHistory.read(stored, set, 0).forEach(it -> edits.add(Times.micros(it.appliedAt())));
+    List<Age> ages = new ArrayList<>();
+    for (InstalledClause clause : rule.clauses()) {
+      long time = clause.installedAt();
+      long sameSince = Objects.requireNonNullElse(edits.floor(time), time);
+      long triggerSince = edits.contains(time) ? time : rule.installedAt();
+      if (triggerSince < sameSince && OldEntries.readsOldDeclarations(entryFormat)) {
+        OldDeclarations ofSet =
+            declarations.computeIfAbsent(
+                set, name -> new OldDeclarations(SetHistory.readWithTexts(stored, name)));
+        long declared = ofSet.sameSince(rule.name(), ages.size() + 1, sameSince);
+        triggerSince = Math.max(triggerSince, declared);
+      }
+      ages.add(new Age(rule.name(), clause.fingerprint(), sameSince, triggerSince));
+    }
+    return ages.stream();
   }
 }

@@ -70,7 +70,7 @@ record GroupMarks(List<Marked> all) {
       }
       return among(
           OldEntries.keepsMarksToTheirBugs(head.entryFormat)
-              ? ClauseAges.of(rules, writing)
+              ? ClauseAges.of(rules, head.entryFormat, writing)
                   .asOldAs(settledAt, group.rule(), group.wording() != null)
               : RuleClauses.asOldAs(settledAt, group.rule(), rules));
     }
@@ -228,7 +228,7 @@ record GroupMarks(List<Marked> all) {
     }
     boolean exact = OldEntries.keepsMarksToTheirBugs(head.entryFormat);
     if (exact) {
-      ClauseAges.keep(before, writing);
+      ClauseAges.keep(before, head.entryFormat, writing);
     }
     for (String rule : writing.keysUnder(Layout.MARKS)) {
       boolean moves = exact && !before.tagsOf(rule).set().equals(after.tagsOf(rule).set());

@@ -20,6 +20,10 @@ public final class SetHistory {
         .toList();
   }
 
+  static List<SetVersion> readWithTexts(Database.Source stored, String set) {
+    return list(stored, set).stream().map(it -> it.withText(text(stored, set, it))).toList();
+  }
+
   static int nextVersion(Database.Source stored, String set) {
     return list(stored, set).stream().mapToInt(SetVersion::version).max().orElse(0) + 1;
   }

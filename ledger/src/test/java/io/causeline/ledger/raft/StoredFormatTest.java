@@ -118,7 +118,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-9")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-10")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -137,16 +137,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 9"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 10"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-10"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-11"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 10, from release 9.9");
+          .hasMessageContaining("has stored format 11, from release 9.9");
     }
   }
 

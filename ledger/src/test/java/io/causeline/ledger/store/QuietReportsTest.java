@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -510,26 +509,37 @@ class QuietReportsTest {
     assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet("", List.of())))).isNull();
   }
 
-  /** hush-1-declaration. A declaration changes one clause, but not its rule or its wording. */
-  @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void anOldMuteEndsWithADeclarationThatItsClauseUses() {
+  /** A declaration changes one clause, but not its rule or its wording. */
+  @ParameterizedTest
+  @CsvSource({
+    "actor Till = class shop.RealTill, false",
+    "actor Till = name shop.TestTill, false",
+    "'# actor Till = class shop.TestTill', false",
+    "actor Till = class shop.TestTill actor Till = class shop.RealTill, false",
+    "actor Till = class shop.TestTill actor Yard = class Dock, true",
+    "actor Till=class shop . TestTill # actor Till = class shop.RealTill, true"
+  })
+  void anOldMuteEndsWithADeclarationThatItsClauseUses(String declarations, boolean lasts) {
+    String clause = lasts ? "of tests" : "of real orders";
     store.format = 6;
-    installBesideAnother("of tests");
+    installBesideAnother("of tests", "actor Till = class shop.TestTill");
     add(missing());
     mark(NEVER, GroupMark.State.MUTED, 0);
     store.now += SECOND;
-    installBesideAnother("of real orders");
+    installBesideAnother(clause, declarations);
     store.now += SECOND;
     switchOffAndOn();
     store.format = Format.CURRENT;
 
-    assertThat(add(breaking(1, "of real orders"))).isNull();
+    assertThat(add(breaking(1, clause))).isEqualTo(lasts ? Triage.MUTED : null);
   }
 
-  private void installBesideAnother(String clause) {
+  private void installBesideAnother(String clause, String declarations) {
+    String text =
+        declarations
+            + "\nrule even { when Shop sends Buy must cause Till sends Pay must cause Yard sends Ship }";
     var rule = new StoredRules.Definition("even", "f", List.of(clause, "other"));
-    assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet(clause, List.of(rule))))).isNull();
+    assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet(text, List.of(rule))))).isNull();
   }
 
   private void switchOffAndOn() {
