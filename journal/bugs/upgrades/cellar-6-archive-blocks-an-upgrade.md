@@ -6,4 +6,16 @@
 
 **Cause.** After a change of format, all but the proposer copy the whole database beside their own (`Founding.tailOf`). `DiskArchive.room` leaves a fixed amount free, whatever the database's size, and a failed copy is deleted before the shortage has lasted. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run cellar-6` shows it.
+**Fix.** An offer of the database states its size. Every copy waits for that much room first, also that of a monitor which is far behind or takes a free vote. The archive drops its oldest volumes until the rest of the copy fits (`Archive.dropOwed`), and fetches its share again afterwards.
+It drops nothing if all of it would be too little. The monitor then says how much it needs, and no longer fills the disk with a copy that must fail. A monitor with no ledger has not opened its archive, so `DiskArchive.trim` does the same there.
+
+In the find, two archives went from 303 MB to 1 MB, and had 304 MB again 27 s later.
+
+| Other option | Why not |
+|---|---|
+| The archive always leaves the database's size free | 0.6.0 has filled the disks already |
+| A monitor deletes its own database first | For a time the reports would be on one disk |
+
+**Cost.** A slice is lost if all its holders drop it, and a verdict that needs it is a gap. The changelog says to make room first.
+
+**Tests.** `DiskTest.aCopyOfTheDatabaseAsksForRoomAndWaitsForIt`, and one each in `ArchiveCopiesTest` and `DiskArchiveTest`, all seen failing. `lab/finds/run cellar-6`.

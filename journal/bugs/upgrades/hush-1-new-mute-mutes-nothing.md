@@ -16,6 +16,6 @@ If an edit came between the report and that switch, the rule's own time shows wh
 | Only the rule's own time | It outlasts the change of one clause of two, and a mark whose reports are deleted has no wording to notice that |
 | Compile the old texts | The ledger has no compiler, and an entry must do the same under every release |
 
-**Cost.** One stored list. A wording does not show a changed `actor` declaration. So if one was changed under 0.6.0, for only some clauses of a rule, and the rule was switched off and on afterwards, its mute goes on as it did there (hush-1-declaration, open).
+**Cost.** One stored list. A wording does not show a changed `actor` declaration, which needed [a fix of its own](hush-1-declaration.md).
 
 **Tests.** Four more orders in `QuietReportsTest.suchAMuteLastsAsLongAsItsClause`, seen failing, and `lab/finds/run hush-1`.
