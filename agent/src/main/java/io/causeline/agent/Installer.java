@@ -5,6 +5,7 @@ import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Sends;
 import io.causeline.agent.trace.actors.DeferredRecord;
+import io.causeline.agent.trace.actors.OpenWrites;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.CallStamps;
@@ -76,6 +77,7 @@ public final class Installer {
   private static void exit() {
     try {
       DeferredRecord.settleAll();
+      OpenWrites.declareAtExit();
     } catch (Throwable failure) {
       Node.hookFailed(failure);
     }

@@ -72,12 +72,29 @@ class FailuresIT {
   @CsvSource({"before, 3, 0", "after, 1, 1"})
   void aThrowLeavesAWriteInDoubtOnlyIfItHadBegun(String moment, int failures, int losses)
       throws Exception {
+    Records run = withNamedWrites("AbortedWritesApp", moment);
+    assertThat(run.of(RecordKind.FAIL)).hasSize(failures);
+    assertThat(run.losses()).hasSize(losses);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "classic, waits, 1",
+    "stopped, waits, 1",
+    "typed, waits, 1",
+    "classic, answers, 0",
+    "typed, answers, 0"
+  })
+  void anExitIsALossIfAWriteHasNoAnswer(String actor, String journal, int losses) throws Exception {
+    assertThat(withNamedWrites("OpenWriteApp", actor, journal).losses()).hasSize(losses);
+  }
+
+  private static Records withNamedWrites(String app, String... arguments) throws Exception {
     var writes = new CapturePlan.Capture(EventKind.PERSIST, null, "String", List.of());
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), List.of(writes));
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
-      App.run(List.of(App.agent(monitor, "aborted")), "AbortedWritesApp", moment);
-      assertThat(monitor.records().of(RecordKind.FAIL)).hasSize(failures);
-      assertThat(monitor.records().losses()).hasSize(losses);
+      App.run(List.of(App.agent(monitor, "writes")), app, arguments);
+      return monitor.records();
     }
   }
 

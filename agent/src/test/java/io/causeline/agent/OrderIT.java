@@ -48,10 +48,7 @@ class OrderIT {
           .as("the records of 2,000 callbacks, of which one sends")
           .filteredOn(entry -> entry.actorId().equals("silentLoop-looper"))
           .hasSizeBetween(3, 10);
-      records.all().forEach(entry -> byId.put(entry.id(), entry));
-      records.all().stream()
-          .filter(OrderIT::isSend)
-          .forEach(send -> sends.put(Records.idOf(send), send));
+      index(records);
       Map<String, List<String[]>> byScenario =
           result.output().stream()
               .filter(line -> line.startsWith("CLAIM\t"))
@@ -68,6 +65,28 @@ class OrderIT {
               claims ->
                   DynamicTest.dynamicTest(
                       claims.getKey(), () -> claims.getValue().forEach(this::check)));
+    }
+  }
+
+  private void index(Records records) {
+    records.all().forEach(entry -> byId.put(entry.id(), entry));
+    records.all().stream()
+        .filter(OrderIT::isSend)
+        .forEach(send -> sends.put(Records.idOf(send), send));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"main", "actor", "lastThread"})
+  void whatRunsAtAShutdownComesAfterWhoeverAddedItAndEndedTheJvm(String ender) throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "shutdown")), "ShutdownApp", ender);
+      assertThat(monitor.records().losses()).isEmpty();
+      assertThat(monitor.records().withUnknownPast()).isEmpty();
+      index(monitor.records());
+      assertThat(result.output())
+          .filteredOn(line -> line.startsWith("CLAIM\t"))
+          .hasSize(9)
+          .allSatisfy(line -> check(line.split("\t")));
     }
   }
 

@@ -25,6 +25,7 @@ public final class AllHooks {
           WaitHooks.class,
           TaskHooks.class,
           ThreadHooks.class,
+          ShutdownHooks.class,
           PoolHooks.class,
           QueueHooks.class,
           PeriodicHooks.class,

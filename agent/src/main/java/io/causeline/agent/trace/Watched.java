@@ -29,6 +29,23 @@ public final class Watched {
             });
   }
 
+  /** The same for the start and the end of each call. */
+  public static Object around(Class<?> type, Object function, Runnable begins, Runnable ends) {
+    return STAND_INS
+        .get(type)
+        .make(
+            (proxy, method, arguments) -> {
+              tell(Runnable::run, begins);
+              try {
+                return method.invoke(function, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              } finally {
+                tell(Runnable::run, ends);
+              }
+            });
+  }
+
   private static <T> void tell(Consumer<T> watcher, @Nullable T outcome) {
     try {
       if (outcome != null) {

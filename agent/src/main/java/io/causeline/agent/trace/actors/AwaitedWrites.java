@@ -25,6 +25,7 @@ final class AwaitedWrites {
   void add(Frame frame, long number, JournalState event) {
     frame.open();
     Node.recorder().crossings().awaitedWriting(frame.context, event);
+    OpenWrites.begin(this);
     writes.add(new Write(number, event, Stamp.clock(frame.context.stampBits())));
   }
 
@@ -34,6 +35,9 @@ final class AwaitedWrites {
       Write write = writes.remove();
       frame.open();
       Node.recorder().crossings().confirmed(frame.context, write.event, outcome, write.clock);
+    }
+    if (writes.isEmpty()) {
+      OpenWrites.end(this);
     }
   }
 }

@@ -62,6 +62,7 @@ public final class HandlerEvents {
       }
       number++;
     }
+    OpenWrites.end(traced);
   }
 
   private static boolean leavesNoRecord(TracedActor traced, JournalPlace journal, Object event) {

@@ -122,6 +122,9 @@ public final class Journals {
     JournalPlace place = placeOf(frame);
     if (place != null && place.reviseTo(revision)) {
       frame.activation.markJournal(Mark.WRITING);
+      if (frame.traced != null && HandlerEvents.isWritingNamed(frame.traced)) {
+        OpenWrites.begin(frame.traced);
+      }
     }
   }
 

@@ -63,10 +63,16 @@ public final class LateWrites {
               LossCause.Kind.OUTCOME_LOST,
               "an actor was stopped or restarted while it waited for its journal");
     }
+    OpenWrites.end(traced);
   }
 
   static boolean areAwaited() {
     return !LEFT.isEmpty();
+  }
+
+  static boolean mayYetBeConfirmed() {
+    LEFT.expire();
+    return areAwaited();
   }
 
   /** Settles a write that was left, if this message, which nobody waits for, is its outcome. */

@@ -67,6 +67,11 @@ public final class Act {
     }
   }
 
+  /** The sends that it comes after, if any. */
+  @Nullable Completion past() {
+    return past;
+  }
+
   private void precede(Frame frame) {
     Completion sends = past;
     if (sends != null) {

@@ -9,7 +9,9 @@ import io.causeline.recorder.Privileged;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that the application starts is a task, and joining a thread is a wait. */
@@ -32,6 +34,7 @@ public final class Threads {
 
   /** Notes that the running code is about to start a thread. */
   public static void start(Thread thread) {
+    JvmHooks.start(thread);
     Frame frame = Frames.current().top();
     Class<?> starter =
         frame.isRecorded() && thread.getState() == Thread.State.NEW ? starter() : null;
@@ -53,12 +56,17 @@ public final class Threads {
       Outcomes.noted(thread).causelineNote(null);
       Continuation.begin(started.setUp).continuation.beganIn(started.tick);
     }
+    JvmHooks.begin();
   }
 
   /** Notes the end of the running thread, for whoever joins it. */
   public static void end() {
     try {
-      Tasks.complete(Thread.currentThread(), null);
+      Thread thread = Thread.currentThread();
+      Tasks.complete(thread, null);
+      if (!thread.isDaemon() && Outcomes.get(thread) instanceof Completion sends) {
+        JvmHooks.noteEnd(sends);
+      }
     } finally {
       Frames.unlist();
     }
@@ -66,14 +74,13 @@ public final class Threads {
 
   /** Notes that the code which is making an actor system is the application's own. */
   public static void noteSystemsMaker() {
-    CALLERS
-        .walk(
-            frames ->
-                frames
-                    .map(StackFrame::getDeclaringClass)
-                    .filter(Tasks::isApplicationsCode)
-                    .findFirst())
-        .ifPresent(OwnCode::add);
+    firstCaller(Tasks::isApplicationsCode).ifPresent(OwnCode::add);
+  }
+
+  /** The innermost class on the running thread's stack that passes this test. */
+  static Optional<Class<?>> firstCaller(Predicate<Class<?>> wanted) {
+    return CALLERS.walk(
+        frames -> frames.<Class<?>>map(StackFrame::getDeclaringClass).filter(wanted).findFirst());
   }
 
   /** Null for a known pool, whose thread is no task of whoever happened to need it first. */

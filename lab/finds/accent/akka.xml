@@ -1,0 +1,13 @@
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>cases</groupId><artifactId>akka</artifactId><version>1</version>
+  <dependencies>
+    <dependency><groupId>org.scala-lang</groupId><artifactId>scala-compiler</artifactId><version>2.13.18</version></dependency>
+    <dependency><groupId>com.typesafe.akka</groupId><artifactId>akka-stream-typed_2.13</artifactId><version>2.6.21</version></dependency>
+    <dependency><groupId>com.typesafe.akka</groupId><artifactId>akka-persistence-typed_2.13</artifactId><version>2.6.21</version></dependency>
+    <dependency><groupId>com.typesafe.akka</groupId><artifactId>akka-cluster-sharding-typed_2.13</artifactId><version>2.6.21</version></dependency>
+    <dependency><groupId>com.typesafe.akka</groupId><artifactId>akka-http_2.13</artifactId><version>10.2.10</version></dependency>
+    <dependency><groupId>com.typesafe.akka</groupId><artifactId>akka-stream-kafka_2.13</artifactId><version>3.0.1</version></dependency>
+    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-clients</artifactId><version>3.8.0</version></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,9 @@
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>cases</groupId><artifactId>scala3</artifactId><version>1</version>
+  <dependencies>
+    <dependency><groupId>org.scala-lang</groupId><artifactId>scala3-compiler_3</artifactId><version>3.3.6</version></dependency>
+    <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-actor-typed_3</artifactId><version>1.1.5</version></dependency>
+    <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-stream_3</artifactId><version>1.1.5</version></dependency>
+  </dependencies>
+</project>
