@@ -7,7 +7,7 @@ import org.apache.pekko.actor.typed.scaladsl.AskPattern._
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.{BackoffOpts, BackoffSupervisor, Patterns}
-import org.apache.pekko.routing.{GetRoutees, RoundRobinPool}
+import org.apache.pekko.routing.{ActorRefRoutee, AddRoutee, GetRoutees, RoundRobinGroup, RoundRobinPool, Routees}
 import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration._
 
@@ -39,6 +39,12 @@ final class AbsenceScenes(shared: Shared) {
     play("saysTerminated")(saysTerminated())
     play("childrenListedElsewhere")(childrenListedElsewhere())
     play("wildcard")(wildcard())
+    play("wildcardBelowGoneParent")(belowGoneParent("left", "left-1", "w*"))
+    play("wildcardAboveGoneActor")(belowGoneParent("shut", "shut-*", "worker"))
+    play("wildcardPastLivingParent") { system.actorOf(Props.empty, "half-2"); belowGoneParent("half", "half-*", "w*") }
+    play("askWithReplyToRefused")(askWithReplyToRefused())
+    play("addedToPool")(addedRoutee(RoundRobinPool(1).props(Props.empty)))
+    play("addedToGroup")(addedRoutee(RoundRobinGroup(List(sink.path.toString)).props()))
     play("earlierNamesake")(earlierNamesake())
     play("systemAsked")(systemAsked())
     play("stopsWhatHasEnded")(stopsWhatHasEnded())
@@ -249,6 +255,36 @@ final class AbsenceScenes(shared: Shared) {
     Claims.precedes(first, found)
     Claims.precedes(second, found)
     Claims.notBefore(other, found)
+  }
+
+  /** The child's end must be found by itself, and not by way of its parent's last words. */
+  private def belowGoneParent(family: String, parents: String, children: String): Unit = {
+    awaitEnd(step(system.actorOf(Props(new Actor {
+      context.actorOf(brief, "worker")
+      context.stop(self)
+      def receive: Receive = Actor.ignoringBehavior
+      override def postStop(): Unit = mark()
+    }), family + "-1")))
+    val found = step { assert(fails(system.actorSelection(sink.path.parent / parents / children).resolveOne(patience))); mark() }
+    Claims.directlyBefore(take(lastWords), found)
+  }
+
+  private def askWithReplyToRefused(): Unit = {
+    val (actor, last) = ended()
+    def question(replyTo: ActorRef): Any = Note.root("question")
+    Claims.precedes(last, step { fails(org.apache.pekko.pattern.extended.ask(actor, question _)(patience)); mark() })
+    Claims.precedes(last, step {
+      val answer = Patterns.askWithReplyTo(actor, question(_), java.time.Duration.ofMinutes(1))
+      assert(scala.util.Try(answer.toCompletableFuture.join()).isFailure)
+      mark()
+    })
+  }
+
+  private def addedRoutee(props: Props): Unit = {
+    val router = step(system.actorOf(props))
+    step(router ! AddRoutee(ActorRefRoutee(system.actorOf(brief))))
+    def routees = Await.result(Patterns.ask(router, GetRoutees, patience.toMillis).mapTo[Routees], patience).routees
+    Claims.precedes(take(lastWords), once(step(Option.when(routees.size == 1)(mark()))))
   }
 
   /** The agent keeps only the last end at each path. */

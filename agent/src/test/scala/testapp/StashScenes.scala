@@ -13,6 +13,11 @@ final class StashScenes(shared: Shared) {
   private val marks = new LinkedBlockingQueue[Note]
 
   def playAll(): Unit = {
+    play("javasForEach") {
+      val (first, second, _) = feed(batcher(_.asInstanceOf[org.apache.pekko.actor.typed.javadsl.StashBuffer[Note]].forEach(_ => marks.add(mark()))))
+      Claims.causes(first, take(marks))
+      Claims.causes(second, take(marks))
+    }
     play("stashForeach") {
       val (first, second, flush) = feed(batcher { stash => stash.foreach(_ => marks.add(mark())); marks.add(mark()) })
       val (forFirst, forSecond, afterwards) = (take(marks), take(marks), take(marks))

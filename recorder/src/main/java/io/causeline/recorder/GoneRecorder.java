@@ -29,9 +29,25 @@ public final class GoneRecorder {
   private final Recorder recorder;
   private final RecordWriter recordWriter;
 
+  /** 0 unless {@link #among} has made this. */
+  private final long group;
+
   GoneRecorder(Recorder recorder, RecordWriter recordWriter) {
+    this(recorder, recordWriter, 0);
+  }
+
+  private GoneRecorder(Recorder recorder, RecordWriter recordWriter, long group) {
     this.recorder = recorder;
     this.recordWriter = recordWriter;
+    this.group = group;
+  }
+
+  /**
+   * For names whose codes hold in every JVM. No salt is common to those, so all of a group share
+   * one bucket, and the group's code must say nothing of any id.
+   */
+  public GoneRecorder among(long group) {
+    return new GoneRecorder(recorder, recordWriter, group);
   }
 
   /** Finds the actor gone whose death notice has this stamp. */
@@ -113,7 +129,7 @@ public final class GoneRecorder {
     public void pack(Payload into, boolean idsWithheld) {}
   }
 
-  private static final class Name extends Marked {
+  private final class Name extends Marked {
     private final long path;
     private final long parent;
     private final @Nullable String name;
@@ -142,16 +158,17 @@ public final class GoneRecorder {
       }
     }
 
-    private static void putCode(Payload into, long code, boolean withheld) {
+    private void putCode(Payload into, long code, boolean withheld) {
       if (withheld) {
         into.put(Values.UNREADABLE);
       } else {
-        into.putWhole(code == 0 ? 0 : code ^ JVM);
+        into.putWhole(code == 0 || group != 0 ? code : code ^ JVM);
       }
     }
 
-    private static long bucket(long code) {
-      return code == 0 ? 0 : 1 + (Keys.combine(SALT, code) >>> (Long.SIZE - BUCKET_BITS));
+    private long bucket(long code) {
+      long bits = group == 0 ? Keys.combine(SALT, code) : group;
+      return code == 0 ? 0 : 1 + (bits >>> (Long.SIZE - BUCKET_BITS));
     }
   }
 }

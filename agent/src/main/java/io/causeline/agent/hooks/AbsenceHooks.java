@@ -3,9 +3,10 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.actors.Absences;
+import io.causeline.agent.trace.actors.BoundSystem;
 import io.causeline.agent.trace.actors.Deaths;
-import io.causeline.agent.trace.actors.Misses;
 import io.causeline.agent.trace.actors.Refusals;
+import io.causeline.agent.trace.actors.Selection;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -14,6 +15,7 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The ways to learn that an actor has stopped, with no watch. */
@@ -70,11 +72,49 @@ public final class AbsenceHooks {
     }
   }
 
+  /**
+   * Pekko 1.1 was compiled with copies of that method in its callers, of which some return the
+   * future only in a wrapper. Each copy still calls this method and then the next hook's.
+   */
+  @Hook(in = "pattern.AskableActorRef$", method = "recipientTerminatedException", optional = true)
+  public static final class RefuseAsk {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object target, @Return Throwable exception) {
+      Refusals.refuse(target, exception);
+    }
+  }
+
+  @Hook(in = "scala.concurrent.Future$", method = "failed")
+  public static final class FailAtOnce {
+    @OnMethodExit
+    public static void exit(@Argument(0) @Nullable Throwable exception, @Return Object future) {
+      if (exception instanceof TimeoutException) {
+        Refusals.bornFailed(future, exception);
+      }
+    }
+  }
+
   @Hook(in = "actor.typed.scaladsl.AskPattern$PromiseRef", method = "ask")
   public static final class AskTyped {
     @OnMethodExit
     public static void exit(@Argument(0) Object target, @Return Object future) {
       Refusals.asked(target, future);
+    }
+  }
+
+  @Hook(in = "remote.artery.ArteryTransport", method = "start")
+  public static final class TakePort {
+    @OnMethodExit
+    public static void exit(@This Object transport) {
+      BoundSystem.add(transport);
+    }
+  }
+
+  @Hook(in = "actor.ActorSelection$", method = "deliverSelection")
+  public static final class DeliverSelection {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object anchor, @Argument(2) Object message) {
+      Selection.deliver(anchor, message);
     }
   }
 
@@ -84,7 +124,7 @@ public final class AbsenceHooks {
   public static final class SelectChild {
     @OnMethodExit
     public static void exit(@This Object parent, @Argument(0) String name) {
-      Misses.select(parent, name);
+      Selection.step(parent, name);
     }
   }
 
@@ -94,7 +134,7 @@ public final class AbsenceHooks {
   public static final class SelectChildren {
     @OnMethodExit
     public static void exit(@This Object parent) {
-      Misses.select(parent, null);
+      Selection.step(parent, null);
     }
   }
 

@@ -93,7 +93,10 @@ public final class StashHooks {
     }
   }
 
-  @Hook(in = BUFFER, method = "foreach")
+  /** Java's method calls Scala's, but in Pekko 1.1 it is a copy of it. */
+  @Hook(
+      in = BUFFER,
+      method = {"foreach", "forEach"})
   public static final class HandEach {
     @OnMethodEnter
     public static @Nullable StashReads enter() {

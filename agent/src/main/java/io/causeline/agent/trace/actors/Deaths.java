@@ -49,9 +49,14 @@ public final class Deaths {
 
   private static void noteStopped(TracedActor owner, Object path, Carrier end) {
     // Nobody looks for a stream by its path.
-    if (Stamp.isRecord(end.causelineRecord()) && owner.role != TracedActor.Role.OPAQUE) {
-      StoppedActors.add(Address.of(path), end, owner.isEntity());
+    if (hasPast(end) && owner.role != TracedActor.Role.OPAQUE) {
+      StoppedActors.add(path, end, owner.isEntity());
     }
+  }
+
+  /** True too for an end with no record, as when the node was switched off. */
+  static boolean hasPast(Carrier end) {
+    return !Stamps.hasNoPast(end.causelineRecord(), end.causelineTick());
   }
 
   /**

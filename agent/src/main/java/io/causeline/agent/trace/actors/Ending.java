@@ -44,14 +44,17 @@ public final class Ending {
       return;
     }
     Object dead = Reflect.call(notice, "actor");
+    // A notice has no stamp if the actor's node is gone, or has no agent.
+    long record = frame.record == Stamp.NONE ? Stamp.UNKNOWN : frame.record;
     if (traced.isParentOf(dead)) {
       of(traced).add(0, frame.record, frame.tick);
     } else if (isRemoteChild(actorCell, dead)) {
-      // A notice has no stamp if the child's node is gone, or has no agent.
-      long record = frame.record == Stamp.NONE ? Stamp.UNKNOWN : frame.record;
       of(traced).add(0, record, frame.tick);
       String name = (String) Reflect.call(dead, "path", "name");
-      StoppedActors.addRemote(Address.ofChild(traced.path(), name), record, frame.tick);
+      StoppedActors.addRemote(traced.path(), name, record, frame.tick);
+    } else if (Framework.isA(traced.frameworkClass, "routing.RouterActor")) {
+      // A router watches a routee that was added, and drops it as it does a child.
+      of(traced).add(0, record, frame.tick);
     }
   }
 

@@ -80,13 +80,33 @@ sealed interface Gone {
     }
   }
 
-  /** An actor that a look-up sought, and the ancestor at which it failed. */
+  /** As {@link Forgotten}, by the code of a {@link WholePath}. */
+  record AtPath(long group, long path, int uid, long until) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      WholePath.recorder(group).foundFree(context, path, uid, until, byRelay);
+    }
+  }
+
+  /** As {@link Fitting}, by the text of a {@link WholePath}. */
+  record FittingPaths(long group, String pattern, long until) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      WholePath.recorder(group).foundNone(context, group, pattern, until, byRelay);
+    }
+  }
+
+  /** Such as an actor that a look-up sought, and the ancestor at which it failed. */
   record Both(Gone first, Gone second) implements Gone {
     @Override
     public void record(Context context, boolean byRelay) {
       first.record(context, byRelay);
       second.record(context, byRelay);
     }
+  }
+
+  static @Nullable Gone both(@Nullable Gone first, @Nullable Gone second) {
+    return first == null ? second : second == null ? first : new Both(first, second);
   }
 
   /** Null unless this is a local reference whose actor has ended, and had a past. */
@@ -99,8 +119,16 @@ sealed interface Gone {
     if (end != null && Stamp.isRecord(end.causelineRecord())) {
       return new End(end.causelineRecord(), end.causelineTick(), 0);
     }
-    boolean byPath = end == null ? isEmpty(reference) : end.causelineRecord() == Stamp.UNKNOWN;
-    return byPath ? StoppedActors.find(Address.of(Reflect.call(reference, "path"))) : null;
+    if (end == null ? !isEmpty(reference) : !Deaths.hasPast(end)) {
+      return null;
+    }
+    Object path = Reflect.call(reference, "path");
+    Address address = Address.of(path);
+    Gone here = StoppedActors.find(address);
+    // A reference that was read from text may be older than this actor system.
+    return end != null || here instanceof End || address.uid() == 0
+        ? here
+        : both(here, WholePath.of(path).inEarlierSystems(false));
   }
 
   /** Whether the framework made this reference for a path at which it found no actor. */

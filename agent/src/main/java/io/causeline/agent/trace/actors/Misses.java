@@ -2,7 +2,6 @@ package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Reflect;
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * frame of that one message's transport, and ends with it.
  */
 public final class Misses {
-  /** A selection's latest step down a path. A wildcard's has no name. */
-  private record Selected(Object parent, @Nullable String name) {}
+  private static final StackWalker CALLERS = StackWalker.getInstance();
 
   /** The relays that learn from listings and death notices whom they can pass a message to. */
   private static final List<String> WITH_RECIPIENTS =
@@ -34,14 +32,6 @@ public final class Misses {
         : null;
   }
 
-  /** Notes that a selection asks this reference for one child, or with no name, for all. */
-  public static void select(Object parent, @Nullable String name) {
-    Frame frame = Frames.current().top();
-    if (frame.isFrameworks()) {
-      frame.via = new Selected(parent, name);
-    }
-  }
-
   /** Notes the pool or message adapter to which the frame takes its message, and returns it. */
   public static Frame pass(Frame transport, Object relay) {
     transport.via = relay;
@@ -54,34 +44,31 @@ public final class Misses {
    * @param sending the frame that hands the message to dead letters
    */
   static @Nullable Gone of(Frame sending, Object message, Object recipient) {
-    // The recipient has the whole path as it was written, and not the step that failed.
-    if (sending.via instanceof Selected step
-        && MessageClasses.kindOf(message) == MessageClasses.Kind.SELECTION
-        && Gone.isEmpty(recipient)) {
-      Object parent = Reflect.call(step.parent, "path");
-      if (step.name == null) {
-        return StoppedActors.findAll(Address.codeOf(parent), firstWildcard(message));
+    if (Gone.isEmpty(recipient)) {
+      Object path = Reflect.call(recipient, "path");
+      if (sending.via instanceof Selection.Step step
+          && MessageClasses.kindOf(message) == MessageClasses.Kind.SELECTION) {
+        return Gone.both(
+            step.missed(message, path), ifFromPeer(step.selection().inEarlierSystems()));
+      } else if ((Integer) Reflect.call(path, "uid") == 0) {
+        return Gone.both(
+            Gone.of(recipient), ifFromPeer(WholePath.of(path).inEarlierSystems(false)));
       }
-      // If an ancestor is gone, so is the actor that was sought.
-      Address failed = Address.ofChild(parent, step.name);
-      Address sought = Address.of(Reflect.call(recipient, "path"));
-      Gone first = StoppedActors.find(failed);
-      Gone below =
-          first == null || sought.key() == failed.key() ? null : StoppedActors.find(sought);
-      return first == null || below == null ? first : new Gone.Both(first, below);
     }
     return Framework.isA(recipient.getClass(), "actor.DeadLetterActorRef")
         ? behindRelay(sending)
         : Gone.of(recipient);
   }
 
-  /** The framework goes on with a new selection after each wildcard. */
-  private static String firstWildcard(Object selection) {
-    return Reflect.elements(Reflect.call(selection, "elements")).stream()
-        .filter(step -> Framework.nameOf(step.getClass()).equals("actor.SelectChildPattern"))
-        .findFirst()
-        .orElseThrow()
-        .toString();
+  /** A peer writes to a host and a port, whichever system has them. Local code asks this one. */
+  private static @Nullable Gone ifFromPeer(@Nullable Gone inEarlierSystems) {
+    return inEarlierSystems != null && CALLERS.walk(calls -> calls.anyMatch(Misses::isOfRemoting))
+        ? inEarlierSystems
+        : null;
+  }
+
+  private static boolean isOfRemoting(StackWalker.StackFrame call) {
+    return call.getClassName().endsWith(".remote.artery.MessageDispatcher");
   }
 
   /** A relay that has nobody left to pass a message to names no recipient. */

@@ -14,6 +14,7 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The framework's answers that an actor is gone: an ask that fails at once, and an empty {@code
@@ -21,7 +22,28 @@ import java.util.concurrent.TimeoutException;
  * lies on the answer itself, so one that nobody reads orders nothing.
  */
 public final class Refusals {
+  private record Refusal(Object target, Throwable exception) {}
+
+  /** Kept only from one of the framework's calls to its very next. */
+  private static final ThreadLocal<@Nullable Refusal> IN_HAND = new ThreadLocal<>();
+
   private Refusals() {}
+
+  /** Notes the exception with which the framework is about to refuse an ask. */
+  public static void refuse(Object target, Throwable exception) {
+    IN_HAND.set(new Refusal(target, exception));
+  }
+
+  /** Notes a future that is born failed with a time-out. It may be that of such an ask. */
+  @DontInline
+  @SuppressWarnings("ReferenceEquality")
+  public static void bornFailed(Object future, Throwable exception) {
+    Refusal refusal = IN_HAND.get();
+    IN_HAND.remove();
+    if (refusal != null && refusal.exception == exception) {
+      asked(refusal.target, future);
+    }
+  }
 
   /** Notes the future that an ask returns. */
   @DontInline

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class StoppedActors {
   /** Parents share these places, which can cost a needless record. */
   private static final int PARENT_PLACES = 512;
+
+  /** In place of the clock of an end that came before the node had met a monitor. */
+  private static final long UNDATED = 1;
 
   private static final StoppedActors OF_ACTORS = new StoppedActors(1 << 13);
 
@@ -64,23 +68,32 @@ final class StoppedActors {
   }
 
   /** Call it before anybody can find the address free. The end's record may have been lost. */
-  static void add(Address address, Carrier end, boolean ofEntity) {
+  static void add(Object path, Carrier end, boolean ofEntity) {
+    Address address = Address.of(path);
     long stamp = end.causelineRecord();
     // A wildcard selects only actors.
     long parent = end instanceof TracedActor ? address.parent() : 0;
     long clock =
         Stamp.isRecord(stamp)
-            ? recordName(address, parent, stamp, end.causelineTick())
-            : Node.recorder().now();
+            ? recordNames(address, WholePath.of(path), parent, stamp, end.causelineTick())
+            : Math.max(UNDATED, Node.recorder().now());
     long tick = Stamp.tick(clock, Stamp.index(end.causelineTick()));
     (ofEntity ? OF_ENTITIES : OF_ACTORS)
         .put(address, new Gone.End(stamp, tick, address.uid()), clock);
   }
 
   /** The same for a child on another node, by the stamp of the notice that its parent has had. */
-  static void addRemote(Address address, long stamp, long tick) {
-    long clock = recordName(address, address.parent(), stamp, tick);
+  static void addRemote(Object parentsPath, String name, long stamp, long tick) {
+    Address address = Address.ofChild(parentsPath, name);
+    WholePath path = WholePath.of(parentsPath).below(List.of(name));
+    long clock = recordNames(address, path, address.parent(), stamp, tick);
     OF_ACTORS.put(address, new Gone.End(stamp, tick, address.uid()), clock);
+  }
+
+  private static long recordNames(
+      Address address, WholePath path, long parent, long stamp, long tick) {
+    return Math.max(
+        recordName(address, parent, stamp, tick), path.recordEnd(stamp, tick, parent != 0));
   }
 
   private static long recordName(Address address, long parent, long stamp, long tick) {
@@ -111,14 +124,23 @@ final class StoppedActors {
     int place = placeOf(address.parent());
     long forgotten = Math.max(actors.forgotten.get(place), entities.forgotten.get(place));
     long until = last == null ? forgotten : Math.max(actors.latest(place), entities.latest(place));
-    return until == 0 ? null : new Gone.Forgotten(address, until);
+    return until == 0 ? null : new Gone.Forgotten(address, dated(until));
   }
 
   /** Null if no child of this parent has ended. */
   static @Nullable Gone findAll(long parent, String pattern) {
-    int place = placeOf(parent);
-    long until = Math.max(OF_ACTORS.now().latest(place), OF_ENTITIES.now().latest(place));
+    long until = latestEnd(parent);
     return until == 0 ? null : new Gone.Fitting(parent, pattern, until);
+  }
+
+  /** No child of this parent has ended later. 0 if none has. */
+  static long latestEnd(long parent) {
+    int place = placeOf(parent);
+    return dated(Math.max(OF_ACTORS.now().latest(place), OF_ENTITIES.now().latest(place)));
+  }
+
+  private static long dated(long clock) {
+    return clock == UNDATED ? Math.max(UNDATED, Node.recorder().now()) : clock;
   }
 
   private static int placeOf(long parent) {
