@@ -55,7 +55,8 @@ class StoredFormatTest {
         "format-5.zip",
         "format-6.zip",
         "format-7.zip",
-        "format-8.zip"
+        "format-8.zip",
+        "format-9.zip"
       })
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
