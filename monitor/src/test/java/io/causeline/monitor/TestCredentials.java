@@ -14,6 +14,10 @@ public final class TestCredentials {
 
   /** Makes an authority, and in the folder one folder for each role, named after it. */
   public static void issue(Path folder) throws Exception {
+    issue(folder, CertificateBuilder.Algorithm.ecp256);
+  }
+
+  public static void issue(Path folder, CertificateBuilder.Algorithm ofClients) throws Exception {
     X509Bundle authority =
         new CertificateBuilder()
             .subject("CN=" + UUID.randomUUID())
@@ -21,7 +25,10 @@ public final class TestCredentials {
             .buildSelfSigned();
     for (Access role : Access.values()) {
       X509Bundle own =
-          new CertificateBuilder().subject("OU=" + role.unit()).buildIssuedBy(authority);
+          new CertificateBuilder()
+              .algorithm(role == Access.MONITOR ? CertificateBuilder.Algorithm.ecp256 : ofClients)
+              .subject("OU=" + role.unit())
+              .buildIssuedBy(authority);
       Path into = Files.createDirectories(folder.resolve(role.unit()));
       Files.writeString(into.resolve(Credentials.AUTHORITY_FILE), authority.getCertificatePEM());
       Files.writeString(into.resolve(Credentials.CERTIFICATE_FILE), own.getCertificatePEM());

@@ -298,7 +298,10 @@ public final class Sockets implements Executor, AutoCloseable {
       channel.pipeline().addLast(new OwnerCheck(asClient, handshakes, clients));
       return;
     }
-    SslHandler tls = credentials.handler(asClient, channel.alloc(), handshakes);
+    SslHandler tls =
+        role == Access.AGENT && channel.remoteAddress() instanceof InetSocketAddress from
+            ? credentials.handlerForAgent(from.getAddress(), channel.alloc(), handshakes)
+            : credentials.handler(asClient, channel.alloc(), handshakes);
     channel.pipeline().addLast(tls, credentials.check(tls, role));
     if (!asClient) {
       strangers.admit(channel, tls);

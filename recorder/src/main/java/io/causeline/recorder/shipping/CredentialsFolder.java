@@ -22,7 +22,7 @@ final class CredentialsFolder {
   synchronized Credentials current() throws IOException {
     Credentials present = loaded;
     if (present == null || System.nanoTime() - loadedAt > REREAD_AFTER_NANOS) {
-      present = Credentials.load(folder).requireUsableKey();
+      present = Credentials.load(folder);
       loaded = present;
       loadedAt = System.nanoTime();
     }

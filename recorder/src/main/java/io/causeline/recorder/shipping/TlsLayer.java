@@ -63,6 +63,29 @@ final class TlsLayer {
 
   /** Returns how many bytes it added, or -1 at the stream's end. */
   int read(ByteBuffer plain) throws IOException {
+    try {
+      return unwrap(plain);
+    } catch (SSLException failure) {
+      if (!trusted) {
+        sendAlert(failure);
+      }
+      throw failure;
+    }
+  }
+
+  /** It tells a monitor that this agent's key needs another kind of handshake. */
+  private void sendAlert(SSLException failure) {
+    try {
+      for (boolean more = true; more; ) {
+        more = engine.wrap(NOTHING, toSocket.clear()).bytesProduced() > 0;
+        socket.write(toSocket.flip());
+      }
+    } catch (IOException e) {
+      failure.addSuppressed(new IOException("its alert was not sent: " + e));
+    }
+  }
+
+  private int unwrap(ByteBuffer plain) throws IOException {
     while (true) {
       SSLEngineResult result = engine.unwrap(fromSocket.flip(), plain);
       fromSocket.compact();

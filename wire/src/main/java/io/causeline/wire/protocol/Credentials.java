@@ -102,7 +102,7 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     return trust;
   }
 
-  /** Throws unless BoringSSL, which serves monitors and agents, accepts this kind of key. */
+  /** Throws unless BoringSSL, which monitors use among themselves, accepts this kind of key. */
   public Credentials requireUsableKey() throws IOException {
     PublicKey key = chain()[0].getPublicKey();
     boolean usable =
@@ -110,7 +110,7 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
             ? Set.of(256, 384).contains(onCurve.getParams().getOrder().bitLength())
             : key.getAlgorithm().equals("RSA");
     if (!usable) {
-      throw new IOException("an agent's or a monitor's key must be RSA, or EC on P-256 or P-384");
+      throw new IOException("a monitor's key must be RSA, or EC on P-256 or P-384");
     }
     return this;
   }
