@@ -16,5 +16,13 @@ replaced test rightly forbade.
 
 **Cost.** While an item is set aside, a new leader repeats everything since that item, and `WebhookStuck` fires. Over 100 such items block the later ones. That is open, as K9-hundred. The ledger lists each item that is set aside, so that its deletion is counted, and that list needs a limit.
 
+Three ways to lift the limit were worked out on paper, and none was built.
+
+| Option | Why not |
+|---|---|
+| No limit | The list is in the ledger's head, which every entry writes, and the items are in the leader's heap |
+| Post on beyond the limit, with the cursors left behind | A later deletion of what was delivered would count as missed, and all of it would be posted again |
+| A row of the database for each item | This would work. It needs a new command and a new query, and changes how all that is set aside is counted |
+
 **Tests.** In `WebhookTest`, `aReportThatTheReceiverFailsOnBlocksNoOtherAndIsKept` and `aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing`, both
 seen failing. The first replaces the case that required giving up on a 500.
