@@ -3,14 +3,18 @@ package testapp
 import java.net.URI
 import java.util.concurrent.LinkedBlockingQueue
 import org.apache.pekko.actor.ActorSystem
+import org.apache.pekko.http.javadsl.IncomingConnection
+import org.apache.pekko.http.javadsl.model.{HttpRequest => JavaRequest, HttpResponse => JavaResponse}
 import org.apache.pekko.http.scaladsl.Http
 import org.apache.pekko.http.scaladsl.model.HttpRequest
 import org.apache.pekko.http.scaladsl.model.{ContentTypes, HttpEntity}
 import org.apache.pekko.http.scaladsl.server.Directives._
 import org.apache.pekko.http.scaladsl.server.Route
-import org.apache.pekko.stream.scaladsl.{Flow, Source}
+import org.apache.pekko.stream.SystemMaterializer
+import org.apache.pekko.stream.scaladsl.{Flow, Sink, Source}
 import org.apache.pekko.util.ByteString
-import scala.concurrent.Await
+import scala.concurrent.{Await, Future}
+import scala.jdk.FutureConverters._
 
 /** Requests come over one connection, which must not order them. */
 final class HttpScenes(shared: Shared) {
@@ -48,8 +52,17 @@ final class HttpScenes(shared: Shared) {
   }
 
   def playAll(): Unit = {
-    play("http")(eachIsARoot(Await.result(builder.bind(Route.toFunction(route)), patience)))
-    play("httpFlow")(eachIsARoot(Await.result(builder.bindFlow(Route.toFlow(route)), patience)))
+    play("http")(servesAndEnds(Await.result(builder.bind(Route.toFunction(route)), patience)))
+    play("httpFlow")(servesAndEnds(Await.result(builder.bindFlow(Route.toFlow(route)), patience)))
+    val handler = Route.toFunction(route)
+    def answer(request: JavaRequest): Future[JavaResponse] = handler(request.asInstanceOf[HttpRequest])
+    play("httpJavaSync") {
+      // A handler that blocks its connection can read no body.
+      val server = fromJava(_.handleWithSyncHandler(it => Await.result(answer(it), patience), materializer))
+      Claims.notBefore(get(server, "plain")._1, get(server, "streamed")._2)
+    }
+    play("httpJavaAsync")(eachIsARoot(fromJava(_.handleWithAsyncHandler(answer(_).asJava, materializer))))
+    play("httpJavaParallel")(eachIsARoot(fromJava(_.handleWithAsyncHandler(answer(_).asJava, 2, materializer))))
     play("httpAfterStage") {
       val checked = new LinkedBlockingQueue[Note]
       val check = Flow[HttpRequest].map { request => checked.add(answered().value.get.get); request }
@@ -58,6 +71,14 @@ final class HttpScenes(shared: Shared) {
       Claims.causes(take(checked), sent)
     }
   }
+
+  private def materializer = SystemMaterializer(system).materializer
+
+  private def fromJava(handle: IncomingConnection => Unit): Http.ServerBinding =
+    Await.result(builder.connectionSource().to(Sink.foreach(it => handle(connectionForJava(it)))).run(), patience)
+
+  private def connectionForJava(connection: Http.IncomingConnection) =
+    classOf[IncomingConnection].getConstructor(classOf[Http.IncomingConnection]).newInstance(connection)
 
   private def builder = Http().newServerAt("127.0.0.1", 0)
 
@@ -84,9 +105,14 @@ final class HttpScenes(shared: Shared) {
     Claims.notBefore(ofRoute, ofWhole)
     val (_, ofNextBody) = get(server, "streamed")
     Seq(second, ofRoute, ofBody, ofWhole).foreach(Claims.notBefore(_, ofNextBody))
+  }
+
+  private def servesAndEnds(server: Http.ServerBinding): Unit = {
+    eachIsARoot(server)
+    val (_, ofBody) = get(server, "streamed")
     val (last, _) = get(server, "plain")
     Await.result(server.terminate(patience), patience)
     val terminated = mark()
-    Seq(ofNextBody, last).foreach(Claims.before(_, terminated))
+    Seq(ofBody, last).foreach(Claims.before(_, terminated))
   }
 }

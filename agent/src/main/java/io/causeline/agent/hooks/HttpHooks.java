@@ -14,6 +14,7 @@ import io.causeline.agent.trace.services.PooledRequest;
 import io.causeline.agent.trace.services.RequestHandling;
 import io.causeline.agent.trace.streams.Interpreter;
 import io.causeline.agent.trace.streams.ResponseBody;
+import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -40,7 +41,7 @@ public final class HttpHooks {
 
   private HttpHooks() {}
 
-  /** Every way to serve a function comes to one of these. */
+  /** Every other way to serve a function than {@link ServeFromJava} comes to one of these. */
   @Hook(
       in = {"http.scaladsl.HttpExt", "http.scaladsl.Http$IncomingConnection"},
       method = {
@@ -68,6 +69,34 @@ public final class HttpHooks {
           throws ReflectiveOperationException {
         return entered == null ? null : ((RequestHandling) entered[1]).end(response);
       }
+    }
+  }
+
+  /**
+   * The static bodies that call a Java connection's handler. Pekko HTTP 1.3 has inlined {@link
+   * Serve}'s methods there. In other releases the request's strand has begun already.
+   */
+  @Hook(
+      in = "http.javadsl.IncomingConnection",
+      method = {
+        "$anonfun$handleWithSyncHandler$1",
+        "$anonfun$handleWithAsyncHandler$1",
+        "$anonfun$handleWithAsyncHandler$2"
+      },
+      library = Library.FRAMEWORK_HTTP)
+  public static final class ServeFromJava {
+    @OnMethodEnter(replacesArgument = 1)
+    public static Object[] enter(@Argument(1) Object request) throws ReflectiveOperationException {
+      return StreamActor.running() == null
+          ? new Object[] {request}
+          : RequestHandling.ofFunction(request);
+    }
+
+    @OnMethodExit(onThrow = true, replacesResult = true)
+    public static @Nullable Object exit(
+        @Enter Object @Nullable [] entered, @Return @Nullable Object response)
+        throws ReflectiveOperationException {
+      return entered == null || entered.length == 1 ? null : Serve.Request.exit(entered, response);
     }
   }
 
