@@ -257,16 +257,21 @@ final class AbsenceScenes(shared: Shared) {
     Claims.notBefore(other, found)
   }
 
-  /** The child's end must be found by itself, and not by way of its parent's last words. */
+  /** The child's end must be found by itself, and not by way of its parent's last steps. */
   private def belowGoneParent(family: String, parents: String, children: String): Unit = {
     awaitEnd(step(system.actorOf(Props(new Actor {
       context.actorOf(brief, "worker")
-      context.stop(self)
-      def receive: Receive = Actor.ignoringBehavior
-      override def postStop(): Unit = mark()
+      self ! Note.root("look")
+      def receive: Receive = { case note: Note =>
+        if (note.is("stop")) context.stop(self)
+        else { Thread.sleep(5); self ! Note.root(if (context.children.isEmpty) "stop" else "look") }
+      }
     }), family + "-1")))
+    val stranger = step { assert(fails(system.actorSelection(sink.path.parent / "nobody-*" / children).resolveOne(patience))); mark() }
     val found = step { assert(fails(system.actorSelection(sink.path.parent / parents / children).resolveOne(patience))); mark() }
-    Claims.directlyBefore(take(lastWords), found)
+    val last = take(lastWords)
+    Claims.directlyBefore(last, found)
+    Claims.notBefore(last, stranger)
   }
 
   private def askWithReplyToRefused(): Unit = {
