@@ -14,6 +14,6 @@
 |---|---|
 | Java's `StashBuffer.forEach`, in 1.1.5 | A stashed message did not cause what was sent for it. Now hooked |
 | `Source.fromFuture` and `fromCompletionStage`, in 1.1.5 | Harmless: the hook is for a shortcut that this release lacks |
-| Java's `IncomingConnection.handleWithSyncHandler` and `handleWithAsyncHandler`, in Pekko HTTP 1.3.0 | They call `handleWith`, past `HttpHooks.Serve`. Neither tried nor changed |
+| Java's `IncomingConnection.handleWithSyncHandler` and `handleWithAsyncHandler`, in Pekko HTTP 1.3.0 | They call `handleWith`, past `HttpHooks.Serve`. Now hooked |
 
 **Test.** `askWithReplyToRefused` and `javasForEach` in `OrderIT`, and `lab/finds/run attic-5`.
