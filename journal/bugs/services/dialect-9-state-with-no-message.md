@@ -8,6 +8,7 @@
 | `concat(Source.single(x))` | Gaps for `caused by` | The framework fuses that into `SingleConcat`, which counted as only passing elements on | Fixed: what it gives out without having taken anything has the causes of the stream's start. `OrderIT`'s `element-fixed` |
 | A spawn finds its name taken (dialect-9) | False reports that assume `no outside order` | The refusal has no record | Fixed: the caller waits for that spawn, or for the request to stop if the parent is stopping |
 | A circuit breaker fails fast (dialect-10) | The same | Its state is read with no message | Fixed: a call, a question or a listener waits for the results that led to the state |
+| A breaker's listener, found with accent-3 | The same | It did not follow whoever added it | Fixed: whoever tells an event's listeners waits for their adders. A hook on `notifyCallBreakerOpenListeners` never fired, since Scala inlines it |
 
 A breaker's count of failures and its flag for the one trial call are changed under a lock of the agent's, together with the note of who did it.
 A name is taken before its actor exists, so spawns that are under way are noted too.

@@ -24,6 +24,8 @@ object KindsApp {
       Behaviors.setup[String](context => spring.newInstance(context).asInstanceOf[Typed.Buyer]),
       failsAtFirst[String](new Typed.Buyer(_)),
       localObject(),
+      new Specialized.Buyer[Long].from(0L),
+      new SpecializedTrait.Buyer[Long] {}.from(0L),
       Functional.Buyer())
     val classic = Seq(
       Nested.Buyer.classic(),
@@ -191,6 +193,18 @@ object KindsApp {
 
     class Buyer(context: ActorContext[String]) extends AbstractBehavior[String](context) {
       def onMessage(message: String): Behavior[String] = step()
+    }
+  }
+
+  object Specialized {
+    class Buyer[@specialized(Long) A] {
+      def from(zero: A): Behavior[String] = Behaviors.receiveMessage { _ => step(); from(zero) }
+    }
+  }
+
+  object SpecializedTrait {
+    trait Buyer[@specialized(Long) A] {
+      def from(zero: A): Behavior[String] = Behaviors.receiveMessage { _ => step(); from(zero) }
     }
   }
 

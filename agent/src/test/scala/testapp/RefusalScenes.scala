@@ -23,6 +23,7 @@ final class RefusalScenes(shared: Shared) {
     play("lateFailure")(lateFailure())
     play("halfOpenBreaker")(halfOpenBreaker())
     play("breakersListener")(breakersListener())
+    play("addedListeners")(addedListeners())
     play("stashAtBreaker")(stashAtBreaker())
   }
 
@@ -30,7 +31,11 @@ final class RefusalScenes(shared: Shared) {
 
   private def after(holds: => Boolean): Note = step { assert(holds); mark() }
 
-  private def breakerOf(failures: Int, reset: FiniteDuration = 1.hour) = CircuitBreaker(system.scheduler, failures, patience, reset)
+  /** A breaker calls itself half-open just before it is ready for a call. Its listeners come after. */
+  private val halfOpened = new LinkedBlockingQueue[Unit]
+
+  private def breakerOf(failures: Int, reset: FiniteDuration = 1.hour) =
+    withNoPast(CircuitBreaker(system.scheduler, failures, patience, reset).onHalfOpen(halfOpened.add(())))
 
   private def refuses(breaker: CircuitBreaker) = Try(breaker.withSyncCircuitBreaker(())).isFailure
 
@@ -88,7 +93,7 @@ final class RefusalScenes(shared: Shared) {
     val (breaker, result) = (breakerOf(1, 1.milli), Promise[Unit]())
     for (_ <- 1 to 3) {
       val opening = before(breaker.fail())
-      step(while (!breaker.isHalfOpen) Thread.sleep(1))
+      take(halfOpened)
       Claims.precedes(opening, after(breaker.isHalfOpen))
     }
     val trial = before(breaker.withCircuitBreaker(result.future))
@@ -106,6 +111,39 @@ final class RefusalScenes(shared: Shared) {
     val failures = List.fill(2)(before(breaker.fail()))
     val heard = take(marks)
     failures.foreach(Claims.precedes(_, heard))
+  }
+
+  private def addedListeners(): Unit = {
+    val ways = List[(CircuitBreaker, () => Unit) => Any](
+      (it, tell) => it.onOpen(tell()),
+      (it, tell) => it.onHalfOpen(tell()),
+      (it, tell) => it.onClose(tell()),
+      (it, tell) => it.onCallBreakerOpen(tell()),
+      (it, tell) => it.onCallFailure(_ => tell()),
+      (it, tell) => it.onCallSuccess(_ => tell()))
+    for (listen <- ways) {
+      val (breaker, marks, result) = (breakerOf(1, 1.milli), new LinkedBlockingQueue[Note], Promise[Note]())
+      val added = before(listen(breaker, () => marks.add(mark())))
+      val unused = before(breaker.onCallTimeout(_ => ()))
+      step(breaker.withCircuitBreaker(Future.failed(new IllegalStateException)))
+      take(halfOpened)
+      val trial = step(breaker.withCircuitBreaker(result.future))
+      step(refuses(breaker))
+      step(result.completeWith(answered()))
+      val heard = take(marks)
+      Claims.precedes(added, heard)
+      Claims.notBefore(unused, heard)
+      Claims.received(step { trial.foreach(marks.add)(system.dispatcher); take(marks) }, 1)
+    }
+    val (hasty, marks) = (CircuitBreaker(system.scheduler, 2, 1.milli, 1.hour), new LinkedBlockingQueue[Note])
+    val added = before(hasty.onCallTimeout(_ => marks.add(mark())))
+    step(hasty.withCircuitBreaker(Promise[Unit]().future))
+    Claims.precedes(added, take(marks))
+    val open = breakerOf(1)
+    step(open.fail())
+    val addedLate = before(open.onCallBreakerOpen(marks.add(mark())))
+    step(refuses(open))
+    Claims.precedes(addedLate, take(marks))
   }
 
   private def stashAtBreaker(): Unit = {

@@ -31,7 +31,7 @@ class KindsIT {
         .filteredOn(
             step -> step.role().nature() == Role.Nature.PLAIN && !step.actorId().equals("open"))
         .map(step -> step.role().kind())
-        .hasSize(14)
+        .hasSize(16)
         .containsOnly("Buyer");
     assertThat(records.all()).map(Entry::actorId).noneMatch(id -> id.contains("secret"));
   }

@@ -70,7 +70,7 @@ public final class RefusalHooks {
   public static final class CallThroughBreaker {
     @OnMethodEnter
     public static void enter(@This Object state) {
-      Breaker.found(state);
+      Breaker.called(state);
     }
   }
 
@@ -110,6 +110,43 @@ public final class RefusalHooks {
     @OnMethodEnter
     public static void enter(@This Object state) {
       Breaker.entered(state);
+    }
+  }
+
+  @Hook(
+      in = BREAKER,
+      method = {
+        "addOnOpenListener",
+        "addOnHalfOpenListener",
+        "addOnCloseListener",
+        "addOnCallSuccessListener",
+        "addOnCallFailureListener",
+        "addOnCallTimeoutListener",
+        "addOnCallBreakerOpenListener"
+      })
+  public static final class ListenToBreaker {
+    @OnMethodEnter
+    public static void enter(@This Holder breaker, @MethodName String method) {
+      // The constructor adds those of its telemetry, which come with the breaker.
+      if (breaker.causelineHeld() instanceof Breaker notes) {
+        notes.listen(Breaker.eventOf(method));
+      }
+    }
+  }
+
+  @Hook(
+      in = BREAKER,
+      method = {
+        "notifyCallSuccessListeners",
+        "notifyCallFailureListeners",
+        "notifyCallTimeoutListeners"
+      })
+  public static final class TellOfCall {
+    @OnMethodEnter
+    public static void enter(@This Holder breaker, @MethodName String method) {
+      if (breaker.causelineHeld() instanceof Breaker notes) {
+        notes.tell(Breaker.eventOf(method));
+      }
     }
   }
 }

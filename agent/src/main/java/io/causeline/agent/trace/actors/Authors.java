@@ -4,12 +4,15 @@ import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.fields.StoredField;
+import io.causeline.recorder.fields.Supertypes;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.TypeNames;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Authors {
   private static final int DEPTH_MAX = 24;
+
+  private static final Pattern SPECIALIZED = Pattern.compile("(.+)\\$mc[A-Z]+\\$sp(\\$\\d+)?");
 
   private static final List<String> WRAPPING =
       List.of(
@@ -175,7 +180,7 @@ public final class Authors {
   private static Class<?> findNamed(Class<?> type) {
     Class<?> base = type.getSuperclass();
     if (!type.isAnonymousClass() && !isGenerated(type)) {
-      return type;
+      return unspecialized(type);
     }
     boolean foreign = Framework.isPlatform(base.getName()) || Framework.owns(base);
     return foreign ? host(type) : findNamed(base);
@@ -201,7 +206,18 @@ public final class Authors {
         lambda > 0
             ? load(type.getName().substring(0, lambda), type)
             : type.isAnonymousClass() ? type.getEnclosingClass() : null;
-    return outer == null ? type : host(outer);
+    return outer == null ? unspecialized(type) : host(outer);
+  }
+
+  /** Scala copies the code of a {@code @specialized} class or trait into a subtype. */
+  private static Class<?> unspecialized(Class<?> type) {
+    Matcher copy = SPECIALIZED.matcher(type.getName());
+    return !copy.matches()
+        ? type
+        : Supertypes.of(type).stream()
+            .filter(it -> TypeNames.ofLocal(it.getName()).equals(TypeNames.ofLocal(copy.group(1))))
+            .findFirst()
+            .orElse(type);
   }
 
   private static @Nullable Class<?> load(String name, Class<?> beside) {

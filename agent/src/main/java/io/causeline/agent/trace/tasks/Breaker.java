@@ -3,6 +3,7 @@ package io.causeline.agent.trace.tasks;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
@@ -10,6 +11,8 @@ import io.causeline.agent.trace.Reflect;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -30,11 +33,20 @@ public final class Breaker {
   private static final ClassFacts<String> QUESTIONS =
       ClassFacts.from(type -> Framework.nameOf(type).replaceAll(".*\\$(\\w+)\\$", "is$1"));
 
+  /** The event that each method for listeners is about, such as {@code CallFailure}. */
+  private static final Map<String, String> EVENTS = new ConcurrentHashMap<>();
+
+  /** Scala inlines the method that tells of this event, so no hook sees it. */
+  private static final String REFUSAL = "CallBreakerOpen";
+
   private final Object breaker;
   private final Past failures = new Past();
   private final Past opened = new Past();
   private final Past trial = new Past();
   private final Past closed = new Past();
+
+  /** Who has added the listeners for each event. */
+  private final Map<String, Past> listening = new ConcurrentHashMap<>();
 
   private static final class Past {
     private static final int ACTS_MAX = 32;
@@ -70,8 +82,16 @@ public final class Breaker {
     return (Breaker) requireNonNull(((Holder) Reflect.call(state, "$outer")).causelineHeld());
   }
 
+  /** Notes a call through a breaker that is in this state. */
+  public static void called(Object state) {
+    found(state);
+    if (QUESTIONS.get(state.getClass()).equals("isOpen")) {
+      of(state).tell(REFUSAL);
+    }
+  }
+
   /** Notes that the running code has found its breaker in this state. */
-  public static void found(Object state) {
+  private static void found(Object state) {
     Breaker notes = of(state);
     Act.follow((state instanceof AtomicInteger ? notes.closed : notes.opened).get());
   }
@@ -83,15 +103,50 @@ public final class Breaker {
 
   /** Notes that the running code has changed the state, and will now tell its listeners. */
   public static void entered(Object state) {
-    if (QUESTIONS.get(state.getClass()).equals("isOpen")) {
-      Breaker notes = of(state);
+    Breaker notes = of(state);
+    String event = eventOf(QUESTIONS.get(state.getClass()));
+    if (event.equals("Open")) {
       synchronized (notes) {
         notes.opened.decided = false;
         notes.closed.decided = false;
       }
     }
     if (!((List<?>) Reflect.call(state, "listeners")).isEmpty()) {
+      leaveReply();
+      notes.tell(event);
       found(state);
+    }
+  }
+
+  public static String eventOf(String method) {
+    return EVENTS.computeIfAbsent(
+        method, name -> name.replaceAll("^(addOn|.*notify|is)|(Listeners?|d)$", ""));
+  }
+
+  /** Notes that the running code is about to add a listener. */
+  public void listen(String event) {
+    Past adders = listening.computeIfAbsent(event, none -> new Past());
+    List<Act> adding = List.of(Act.now());
+    synchronized (this) {
+      adders.set(adders.get(), adding);
+    }
+    adders.foldIfOver(1);
+  }
+
+  /** Notes that the running code will tell this event's listeners. */
+  public void tell(String event) {
+    Past adders = listening.get(event);
+    if (adders != null) {
+      leaveReply();
+      Act.follow(adders.get());
+    }
+  }
+
+  /** The breaker's own callback has the call's reply, which no listener receives. */
+  private static void leaveReply() {
+    Continuation running = Frames.current().top().continuation;
+    if (!running.isApplications()) {
+      running.passOnPayload();
     }
   }
 
@@ -154,7 +209,10 @@ public final class Breaker {
           rival = notes.trial.get();
         }
       }
-      Act.follow(rival);
+      if (!granted) {
+        Act.follow(rival);
+        notes.tell(REFUSAL);
+      }
     } catch (Throwable failure) {
       Node.hookFailed(failure);
     }
