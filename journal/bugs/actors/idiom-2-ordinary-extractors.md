@@ -11,4 +11,9 @@ Teaching the walk each idiom was not tried: a lambda has no class file, so the n
 
 **What is open (envelope-opaque).** A message that such code takes out of a buffered envelope can get its gap only when it is unwrapped.
 
+| Considered later, and not built | Why not |
+|---|---|
+| Follow a lambda by the method that its `SerializedLambda` names | It would pass the open test, but a decoder, reflection or a Java lambda that is not serializable would stay as they are |
+| Hold verdicts back while such a message is buffered, and give the gap only if it stays for seconds | That is sound. But a slow start would again lose the reports of every rule on a send, where the command stays whole |
+
 **Tests.** `SideDoorsIT` buffers a command that a function value leaves whole, and counts the stand-ins of every rule. Also `lab/finds/run idiom-2`.
