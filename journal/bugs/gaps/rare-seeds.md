@@ -19,3 +19,7 @@
 | seed-196100000184 | A race's trigger has two sets of values that a loss leaves in doubt, and one is true. A pair has one id, so it gets one suspect, here with the other set | Open. The monitors cannot tell which is true, and a second id would change the ids of reports |
 | seed-770450, seed-150010059722 | A violation on a node that was cut off has a gap and no suspect. In the first, the only node is removed within its first slice. In the second, the node is silent for 400 s | Open, not traced further |
 | seed-150010040817 | The same | It passes now, and the build runs it. We did not find out which change did that |
+| 3400005416, 166400005341 | A violation beside a removed node has a gap and no suspect, as in seed-770450 | Open, not traced |
+| 12400003313, 102400003235 | A chain lacks its fork, as in seed-3800030785 | Open, not traced |
+| seed-12400003823, 167400004629 | A true report lacks a matching event that came late | Open, not traced |
+| 167400002226 | An answer beside slow steps takes 10.2 s, as in seed-100000008863 | Open, not traced |

@@ -15,6 +15,8 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Transport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,6 +172,20 @@ class OwnRequestsTest {
     Sent result = callback(request).overruns().joins(ack()).sends(BuiltIn.COMPLETION);
     callback(request).joins(result).sends(new Release(7));
     assertVerdicts("???");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void theCallbacksOfAnOldThreadThatHasReadNothingOrderNothing() throws RuleException {
+    begin(false);
+    request();
+    Strand main = scene.east.thread("main");
+    for (int i = 0; i < 100; i++) {
+      main.sends("work");
+      scene.pass(ofMillis(500));
+    }
+    callback(main).joins(mapped(main, ack())).sends(new Release(7));
+    assertVerdicts("VVV");
   }
 
   private void begin(boolean caller) throws RuleException {
