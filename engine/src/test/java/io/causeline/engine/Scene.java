@@ -505,6 +505,15 @@ final class Scene {
       return new Entity(agent, actor);
     }
 
+    /** Starts an entity as a shard does, for a message that the entity has not received yet. */
+    Entity startFor(String kind, long id, Sent request) {
+      now++;
+      ActorState actor = new ActorState(kind, Long.toString(id), null, () -> "");
+      agent.recorder().waitToStart(context, actor, request.id(), request.bits());
+      agent.recorder().start(context, actor, request.id(), request.bits());
+      return new Entity(agent, actor);
+    }
+
     /** Begins a task that this actor gave to an executor. */
     Strand task(Entity giver) {
       Sent given = giver.sends(BuiltIn.TASK);

@@ -81,6 +81,12 @@ public final class Recorder implements AutoCloseable {
     start(context, actor, id, bits);
   }
 
+  /** Puts an entity's start, which is recorded next, after a send that does not cause it. */
+  public void waitToStart(Context context, ActorState entity, long id, long bits) {
+    Activity activity = enter(context, entity);
+    recordWriter.record(context, activity, RecordKind.WAIT, BuiltIn.SPAWN, received(id), bits);
+  }
+
   /**
    * Gives the actor's records the identity that it has now, if any. Returns false if it had to
    * {@link #startAgain} instead. Does not change what the thread is doing.

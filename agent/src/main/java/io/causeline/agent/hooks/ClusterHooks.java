@@ -3,6 +3,7 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.Gossip;
 import io.causeline.agent.trace.actors.HandOffs;
+import io.causeline.agent.trace.actors.Spawns;
 import io.causeline.agent.trace.actors.Systems;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -10,7 +11,9 @@ import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 
-/** Which cluster an actor system is in, what it hears by gossip, and how its regions shut down. */
+/**
+ * Which cluster an actor system is in, what it hears by gossip, and why entities start and stop.
+ */
 public final class ClusterHooks {
   private ClusterHooks() {}
 
@@ -21,6 +24,17 @@ public final class ClusterHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object message) {
       HandOffs.atRegion(message);
+    }
+  }
+
+  /** The entity's start waits for its former incarnation's end, or until it is remembered. */
+  @Hook(
+      in = {"cluster.sharding.Shard", "cluster.sharding.Shard$Entities"},
+      method = {"Shard#appendToMessageBuffer", "Entities#rememberingStart"})
+  public static final class EntityWanted {
+    @OnMethodEnter
+    public static void enter(@Argument(0) String entityId) {
+      Spawns.putOff(entityId);
     }
   }
 

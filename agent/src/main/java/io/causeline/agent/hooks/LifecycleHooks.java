@@ -12,6 +12,7 @@ import io.causeline.agent.trace.actors.Deaths;
 import io.causeline.agent.trace.actors.Ending;
 import io.causeline.agent.trace.actors.Lane;
 import io.causeline.agent.trace.actors.Routing;
+import io.causeline.agent.trace.actors.Spawns;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -53,6 +54,7 @@ public final class LifecycleHooks {
       if (Framework.nameOf(parent.getClass()).equals("remote.RemoteActorRef")) {
         traced.setParentElsewhere();
       }
+      Spawns.complete(Frames.current().top(), traced);
     }
 
     private static @Nullable TracedActor tracedActorOf(Object reference) {
@@ -61,6 +63,16 @@ public final class LifecycleHooks {
       return holder instanceof Holder it && it.causelineHeld() instanceof TracedActor traced
           ? traced
           : null;
+    }
+  }
+
+  /** A guardian makes a top-level pool's routees, here or on other nodes, for the pool's spawn. */
+  @Hook(in = "routing.RoutedActorCell", method = "start")
+  public static final class SpawnRoutees extends Leaves {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@This Holder actorCell) {
+      TracedActor pool = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
+      return Frames.current().top().isFrameworks() ? Frame.relay(pool) : null;
     }
   }
 

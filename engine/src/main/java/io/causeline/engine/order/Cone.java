@@ -107,7 +107,9 @@ final class Cone {
   }
 
   private boolean addIfLinked(Vertex record) {
-    if (record.clock > until || reached.of(record.id) != null) {
+    if (record.clock > until
+        || reached.of(record.id) != null
+        || (walk == Walk.CAUSES && record.type.precedesStart())) {
       return true;
     }
     Reached.Visit from = walk.followsCause(record.causeIndex) ? reached.of(record.cause) : null;

@@ -68,6 +68,7 @@ public final class RecordType {
         && !followsEnd()
         && !gathersCompletions()
         && !repeatsStart()
+        && !precedesStart()
         && !is(Mark.PLACED)
         && !is(Mark.ANSWERED)
         && !is(Mark.OUTSIDE);
@@ -114,6 +115,14 @@ public final class RecordType {
   /** Whether this only says that an actor which has started is persistent from here on. */
   public boolean repeatsStart() {
     return kind == RecordKind.START && is(Mark.PERSISTED);
+  }
+
+  /** Whether this only puts an entity's start after a send, and is no receive of that message. */
+  public boolean precedesStart() {
+    return kind == RecordKind.WAIT
+        && role.nature() == Role.Nature.ENTITY
+        && shape != null
+        && shape.name().equals("(spawn)");
   }
 
   /** Whether this only gathers many completions into one send, and so is nobody's doing. */

@@ -94,7 +94,7 @@ final class Handling {
             | ((namedKind | kindOfAddress) == 0 ? 0 : Hops.NAMED)
             | bit(STEP, type.mayBeStep())
             | bit(COUNTED_STEP, steppedKinds.length > 0 && !hasStepsWithoutId)
-            | bit(RECEIVE, !type.isTentative())
+            | bit(RECEIVE, !type.isTentative() && !type.precedesStart())
             | bit(OUTLIVES, type.role.outlivesIncarnations())
             | bit(EVENT, routes.length > 0)
             | bit(SPECIAL, isSpecial());

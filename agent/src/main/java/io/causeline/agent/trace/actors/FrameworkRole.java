@@ -42,6 +42,7 @@ public enum FrameworkRole {
           "cluster.ddata.ReadAggregator",
           "cluster.ddata.WriteAggregator",
           "cluster.OnMemberStatusChangedListener",
+          "cluster.sharding.typed.internal.ShardedDaemonProcess",
           "io.TcpIncomingConnection",
           "io.TcpOutgoingConnection",
           "io.TcpListener",

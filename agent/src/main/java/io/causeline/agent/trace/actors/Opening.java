@@ -3,7 +3,6 @@ package io.causeline.agent.trace.actors;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Hold;
@@ -184,11 +183,7 @@ final class Opening {
   private long prepareStart(Context context) {
     TracedActor traced = traced();
     traced.forecast();
-    if (!traced.isEntity() && Stamps.hasNoPast(traced.record, traced.tick)) {
-      Node.recorder().root(context, traced.spawner, BuiltIn.SPAWN);
-      traced.causelineCarry(context.stampId(), context.stampBits(), null);
-    }
-    return traced.record == Stamp.NONE ? Stamp.UNKNOWN : traced.record;
+    return Spawns.beforeStart(context, traced);
   }
 
   private void writeStart(Context context) {

@@ -1,0 +1,115 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.wire.Stamp;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a past to the starts that the framework makes. An entity starts after the message for which
+ * its shard starts it. Any other child starts after its parent's spawn.
+ */
+public final class Spawns {
+  /** For each shard, the first request for each entity that it cannot start yet, by id. */
+  private static final Map<TracedActor, Map<String, Carrier>> WANTED =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private Spawns() {}
+
+  /** Notes that the running shard will start this entity later, for the message in hand. */
+  public static void putOff(String entityId) {
+    Frame frame = Frames.current().top();
+    if (frame.traced != null) {
+      OwnCarrier request = new OwnCarrier();
+      request.causelineCarry(frame.record, frame.tick, null);
+      WANTED.computeIfAbsent(frame.traced, shard -> new HashMap<>()).putIfAbsent(entityId, request);
+    }
+  }
+
+  /** Adds to the stamp of a spawn that one of the framework's actors has just made. */
+  public static void complete(Frame frame, TracedActor child) {
+    TracedActor parent = frame.traced;
+    if (parent == null || parent != child.parent || !frame.isFrameworks()) {
+      return;
+    }
+    if (parent.role == Role.SHARD && frame.relays == Frame.Relays.NOTHING) {
+      Carrier request = takeRequest(frame, parent, child);
+      child.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SPAWN);
+    } else if (frame.answering) {
+      TracedActor elder = spawnedElderOf(child);
+      if (elder != null) {
+        Node.recorder().waited(frame.context, BuiltIn.SPAWN, elder.record, elder.tick);
+        frame.send(BuiltIn.SPAWN, child);
+      }
+    }
+  }
+
+  /** Records what must come before this actor's start, and returns the spawn's record. */
+  static long beforeStart(Context context, TracedActor traced) {
+    if (traced.isEntity()) {
+      if (traced.role == Role.APPLICATION && hasPast(traced)) {
+        Node.recorder().waitToStart(context, traced, traced.record, traced.tick);
+      }
+    } else if (!hasPast(traced)) {
+      TracedActor elder = traced.role == Role.APPLICATION ? spawnedElderOf(traced) : null;
+      if (elder == null) {
+        Node.recorder().root(context, traced.spawner, BuiltIn.SPAWN);
+        traced.causelineCarry(context.stampId(), context.stampBits(), null);
+      } else {
+        Stamps.copy(elder, traced);
+      }
+    }
+    return traced.record == Stamp.NONE ? Stamp.UNKNOWN : traced.record;
+  }
+
+  private static Carrier takeRequest(Frame factory, TracedActor shard, TracedActor entity) {
+    Map<String, Carrier> wanted = WANTED.get(shard);
+    if (wanted != null && !wanted.isEmpty()) {
+      String name = (String) Reflect.call(entity.path(), "name");
+      Carrier request = wanted.remove(URLDecoder.decode(name, StandardCharsets.UTF_8));
+      if (request != null) {
+        return request;
+      }
+    }
+    // The shard's own frame, with the message in hand, lies just below the factory's.
+    int place = 0;
+    while (factory.stack.frameAt(place + 1) != factory) {
+      place++;
+    }
+    return factory.stack.frameAt(place);
+  }
+
+  /** The nearest of the framework's actors above this one whose spawn has a past. */
+  private static @Nullable TracedActor spawnedElderOf(TracedActor child) {
+    if (!(child.parent instanceof TracedActor parent)
+        || parent.recorded
+        || parent.doesSharding
+        || isGuardian(parent)) {
+      return null;
+    }
+    return hasPast(parent) ? parent : spawnedElderOf(parent);
+  }
+
+  /** A guardian's children are spawned by others. */
+  private static boolean isGuardian(TracedActor actor) {
+    return actor.get().lastIndexOf('/') == 0;
+  }
+
+  private static boolean hasPast(TracedActor actor) {
+    return !Stamps.hasNoPast(actor.record, actor.tick);
+  }
+}
