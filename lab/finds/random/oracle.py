@@ -184,7 +184,7 @@ class Truth:
                 )
             ]
         if "steps" in clause:
-            later = [s for s in self.steps[f"B/{e.k}"] if self.before(e, s)]
+            later = [s for s in self.steps[f"{m[4][0]}/{e.k}"] if self.before(e, s)]
             if len(later) > 2:
                 found, end = [x for x in found if x.t < later[2].t], min(end, later[2].t)
         if name == "hfol":

@@ -1,0 +1,17 @@
+# Faults that were noted, and have no test
+
+A reading of this journal and the manual at release 0.6.0 gave 159 rows. Wrong answers, lost records and crashes came first, and have entries of their own.
+These are the rest. Nobody has tried to fix those that are open, so none is known to be hard.
+
+| Rows | State |
+|---|---|
+| noted-15, noted-18, noted-46 | No bugs. The first two are true by the contract, and the third is the price of another promise |
+| noted-34 | Fixed. It was a stale sentence |
+| noted-75 | Fixed. The known issues now have all open rows |
+| noted-25 | A story now shows each report with its element's values |
+| noted-17 | `gate` now names a forbidden class that does not exist. What remains is connectors-17b |
+| noted-24 | It only suspected further wrong answers. [The audit](../../docs/audit.md#random-cases) has the random cases that have run since |
+| noted-55, noted-57, noted-59, noted-73, noted-74 | Open. They need a faster system, and [Performance](../../docs/performance.md) has their figures |
+| noted-60, noted-63 to noted-66, noted-68, noted-70, noted-71 | Open. Each is a gap where the monitors lack the evidence, and the manual describes it in its place |
+| noted-48 | Not known to be a bug. It needs a hundred machines, and a run without the agent |
+| noted-52, noted-61, noted-62, noted-67, noted-69, noted-72, and what remains of K10, stress-1, core-3, record-4, public-7, load-4, K20 and apps-7 | Open, and [listed](../../docs/known-issues.md#issues-with-no-test). They were not run again, so later fixes may have changed them |
