@@ -32,10 +32,22 @@ Such a copy goes at the log's age again. Within that age a late pass should do t
 
 **Cost.** Until a dead node is declared gone, the logs grow to `--log-size`.
 
-**What is left (admitted-33-outgrown).** Of a silence that outgrows `--log-size` or a short disk, only the part since the last new copy is checked.
+**Tests.** `CheckedLateTest.aSilenceThatIsOlderThanTheLogsAgeIsCheckedWhole`, and `lab/finds/run admitted-33-silence`.
 
-**What was tried for that, and undone.** A further copy was made at every half of the log's reach, and the last two were kept. On short disks, 18 to 42 s of silences of 50 to 74 s were then checked, against 0 to 21 s.
-But seed 2 of `silencesStallsAndTakeoversInAnyOrder` then gave a gap to a trigger that had read as healthy, and passed without those copies. The cause was not traced. Probably a pass that begins within a silence sees an event of that node, and searches for its order in the part before.
+## A silence that outgrows the log (admitted-33-outgrown)
+
+**How it showed.** Of a silence that outgrew `--log-size` or a short disk, only the part since the last new copy was checked.
+
+**The first attempt, which was undone.** A further copy was made at every half of the log's reach, and the last two were kept. On short disks, 18 to 42 s of silences of 50 to 74 s were then checked, against 0 to 21 s.
+But seed 2 of `silencesStallsAndTakeoversInAnyOrder` then gave a gap to a trigger that had read as healthy, and passed without those copies. The cause was not traced then. The guess was that a pass that begins within a silence sees an event of that node, and searches for its order in the part before.
 That failure was hidden at first, since the simulated disks had been given room to spare, and no random silence outlasted the log any more.
 
-**Tests.** `CheckedLateTest.aSilenceThatIsOlderThanTheLogsAgeIsCheckedWhole`, and `lab/finds/run admitted-33-silence`.
+**Why it failed.** The first pass had reported that trigger. The late pass could not find its order again, and showed a suspect. A late pass's suspect beside a loss always counted as news. The ledger dropped the suspect, since it had the report, but kept its gap.
+
+**Fix.** The further copies are back. A late pass states no gap for a settled trigger if the first pass had that node's records, and left nothing of that rule and second unchecked.
+
+**Cost.** Up to two more copies of a partition's state for each copy that waits for a silent node. They are made only while memory and time are to spare.
+
+**Tests.** `CheckedLateTest.ofASilenceThatOutgrowsTheLogItsLastPartIsChecked`, and that seed 2, which fails with the copies alone. 38 seeds passed on short disks.
+
+**What is left (admitted-33-moved).** Checkpoints leave the further copies out, so a restart or a takeover loses them. Carrying them would need a new format, and make a checkpoint about twice as large.

@@ -77,15 +77,21 @@ public final class UncheckedTimes {
     Instant end = gap.to();
     long from = Times.micros(gap.from()) / SECOND;
     long to = end == null ? Long.MAX_VALUE : Math.max(from, Times.micros(end) / SECOND);
-    long count = 0;
-    for (String rule : gap.rules()) {
-      OfRule own = byRule.get(rule);
-      if (own != null) {
-        count += from <= own.earlierThrough ? own.earlier : 0;
-        count += own.bySecond.subMap(from, true, to, true).values().stream().reduce(0L, Long::sum);
-      }
+    return gap.rules().stream().mapToLong(rule -> inSeconds(rule, from, to)).sum();
+  }
+
+  /** Whether it is sure that no trigger of a rule at this time was left. */
+  public boolean hasNone(String rule, long time) {
+    return hasCountedSince(time) && inSeconds(rule, time / SECOND, time / SECOND) == 0;
+  }
+
+  private long inSeconds(String rule, long from, long to) {
+    OfRule own = byRule.get(rule);
+    if (own == null) {
+      return 0;
     }
-    return count;
+    return own.bySecond.subMap(from, true, to, true).values().stream()
+        .reduce(from <= own.earlierThrough ? own.earlier : 0, Long::sum);
   }
 
   /** It first forgets the rules that have ended, whose gaps are never called checked. */

@@ -194,6 +194,12 @@ final class Collector {
             pass.scope.isLate
                 && partition.lackedOnlyInReplay(trigger.node())
                 && gaps.isSettled(trigger, partition.adoptedThrough, situation.openSince()));
+    // The log may since have dropped the records that decided them.
+    output.unchecked.removeIf(
+        trigger ->
+            pass.scope.isLate
+                && gaps.isSettled(trigger, partition.covered, situation.openSince())
+                && partition.firstPassDecided(trigger));
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
     if (pass.scope.isLate || partition.replaysEndedRules(plan.edition())) {
       output.unchecked.removeIf(trigger -> trigger.doubt() == Doubt.REMOVED);

@@ -68,7 +68,7 @@ final class Copy {
   long lastHoleAt;
 
   /**
-   * The later copies whose work it has taken over, the oldest first. Checkpoints leave them out.
+   * Later copies, for when it is too old for the log, the oldest first. Checkpoints leave them out.
    */
   private final List<Reserve> reserves = new ArrayList<>(0);
 
@@ -119,6 +119,16 @@ final class Copy {
    */
   void dropReservesAfter(long lateFrom) {
     reserves.removeIf(reserve -> reserve.slice > lateFrom);
+  }
+
+  /** Of those that come at intervals, the last two are enough. */
+  void addReserve(Copy fresh) {
+    reserves.subList(0, Math.max(0, reserves.size() - 1)).clear();
+    reserves.add(new Reserve(fresh.snapshot, fresh.slice));
+  }
+
+  long latestSlice() {
+    return reserves.isEmpty() ? slice : reserves.get(reserves.size() - 1).slice;
   }
 
   Stream<KeptBytes> snapshots() {

@@ -45,6 +45,9 @@ final class LateChecking {
 
   private boolean isNewTurn;
 
+  /** One turn has time for only one large one. */
+  private boolean mayAddReserve;
+
   LateChecking(
       EngineConfig config,
       Plan plan,
@@ -65,6 +68,7 @@ final class LateChecking {
   /** Call it before each turn. */
   void keepWithinRoom(List<Partition> all) {
     isNewTurn = true;
+    mayAddReserve = true;
     all.forEach(this::dropLostCopies);
     room.tidy(all);
     all.forEach(partition -> room.leaveHeap(partition.pass));
@@ -130,6 +134,7 @@ final class LateChecking {
         && !outlastsLog(parked, parked.slice)) {
       partition.parked = parked.successor(keptFrom);
     }
+    addReserves(partition, outline.retentionMicros());
     // The log must not drop the first slices before it has heard that they are needed.
     goBackBeforeRecovery(partition, keptFrom + Timing.PROMISE);
   }
@@ -179,6 +184,27 @@ final class LateChecking {
     return !hasStatus(node, NodeState.Status.GONE)
         || roster.endedAt(node) < copy.lastLackAt - LONG_SILENCE_MICROS
         || config.heardThrough.applyAsLong(node) > Slices.firstMicro(copy.slice);
+  }
+
+  /** If a silence outgrows the log, these let at least half of the log's usual reach be checked. */
+  private void addReserves(Partition partition, long retentionMicros) {
+    if ((partition.copy == null && partition.parked == null) || partition.owesLateCheck()) {
+      return;
+    }
+    long dueAfter = Slices.of(Math.max(Timing.PROMISE, retentionMicros / 2));
+    for (Copy waiting : partition.copies()) {
+      if (mayAddReserve
+          && !waiting.awaited.isEmpty()
+          && partition.pass.nextSlice - waiting.latestSlice() >= dueAfter
+          && pacing.hasTimeToSpare()
+          && room.isAmple()) {
+        Copy fresh = passes.copyOf(partition.pass);
+        mayAddReserve = fresh != null && fresh.snapshot.length() < LARGE_BYTES;
+        if (fresh != null) {
+          waiting.addReserve(fresh);
+        }
+      }
+    }
   }
 
   /**

@@ -32,6 +32,11 @@ final class LateRoom {
     this.memory = memory;
   }
 
+  /** Whether the state's memory has never been used up. */
+  boolean isAmple() {
+    return memory.canSpare(Long.MAX_VALUE);
+  }
+
   boolean mayKeep(long bytes) {
     return fitsHeap(bytes) || memory.canSpare(bytes);
   }

@@ -1,8 +1,10 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
+import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
@@ -141,6 +143,15 @@ final class Partition {
     return copy != null
         && Slices.firstMicro(copy.slice) >= restoredThrough
         && !copy.silent.contains(node);
+  }
+
+  /** For a trigger that is settled: whether the first pass surely had it, and left no doubt. */
+  boolean firstPassDecided(Unchecked trigger) {
+    long clock = trigger.clock();
+    Coverage coverage = pass.scope.coverage;
+    return pass.scope.output.left.hasNone(trigger.rule(), clock)
+        && !coverage.lacksState(clock, clock)
+        && !coverage.hasLost(trigger.node(), clock, clock);
   }
 
   /** Its rows are all that is open of the time up to here. */

@@ -55,15 +55,29 @@ class CheckedLateTest {
         });
   }
 
-  /** The open find admitted-33-outgrown. */
+  @Test
+  void ofASilenceThatOutgrowsTheLogItsLastPartIsChecked() {
+    assertLastPartIsChecked(false);
+  }
+
+  /** The open find admitted-33-moved. */
   @Test
   @EnabledIfSystemProperty(named = "open", matches = "true")
-  void ofASilenceThatOutgrowsTheLogItsLastPartIsChecked() {
+  void thatLastPartIsAlsoCheckedAfterARestart() {
+    assertLastPartIsChecked(true);
+  }
+
+  private static void assertLastPartIsChecked(boolean restarts) {
     play(
         1,
         world -> {
           cutOff(world, 0, 50 * SECOND);
-          pass(world, 50 * SECOND);
+          pass(world, 44 * SECOND);
+          if (restarts) {
+            world.monitors.forEach(SimMonitor::kill);
+            world.monitors.forEach(SimMonitor::start);
+          }
+          pass(world, 6 * SECOND);
           long returnedAt = world.timeline.now();
           Set<String> before = Set.copyOf(world.ledger.reports.keySet());
           pass(world, 20 * SECOND);
