@@ -41,4 +41,14 @@ That looks like K11-long-stall, an overload with no earlier sign, but was not tr
 `awkward` passed on 0.6.0, and failed in both runs for 0.7.0. Gaps began before the fault, and covered 3% of the triggers at 6c4f67fe and 87% at 86f694c0. Every violation was reported, and no answer was late.
 In both the load took twice the usual time to begin, and the simulator fell 9 to 11 s behind, while the machine's other cores were overloaded.
 Other tests were later found on the cores of the second run, and may also have shared those of the first and of the two largest bursts. On eight cores of its own it failed again, with 0.9% under gaps at 8ab7b0ef and 26% at d50e0511.
-**A regression is not ruled out,** since 0.6.0 was not run under the same conditions.
+
+**It is probably a regression, and its cause is not known.** Both builds ran `sim --awkward` for 40 s in turn, with no fault. Five cold monitors of 1 GB shared four cores with the simulator, and with other tests.
+
+| Messages a second | Build | Triggers under a gap, in each run | Monitors' processor seconds |
+|---|---|---|---|
+| 40,000 | 0.6.0 | 0%, 24%, 0% | 189, 260, 226 |
+| 40,000 | 2e09cc5a | 36%, 37%, 38% | 274, 276, 279 |
+| 75,000 | 0.6.0 | 55% | 331 |
+| 75,000 | 2e09cc5a | 74% | 323 |
+
+The seconds include late checking, so they do not show which build costs more when healthy. Every violation was reported. In the first run of 2e09cc5a at 40,000, the leader's gap opened while the nodes were still joining, so the start is worth a look first.
