@@ -17,7 +17,6 @@ import io.causeline.report.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Map;
@@ -44,7 +43,6 @@ final class RealMachine implements Machine, AutoCloseable {
   private final Executor judges;
   private final Executor linkers;
   private final LongSupplier wallClock;
-  private final LongSupplier ledgerWants;
   private final Figures figures;
   private final DiskSegments segments;
   private final DiskChains chains;
@@ -60,7 +58,6 @@ final class RealMachine implements Machine, AutoCloseable {
       Workers workers,
       Executor exchange,
       LongSupplier wallClock,
-      LongSupplier ledgerWants,
       Figures figures,
       Counters counters)
       throws IOException {
@@ -69,7 +66,6 @@ final class RealMachine implements Machine, AutoCloseable {
     this.workers = workers;
     this.exchange = exchange;
     this.wallClock = wallClock;
-    this.ledgerWants = ledgerWants;
     this.figures = figures;
     reader = workers.droppingWhenBehind("log-reader", 256);
     compiler = workers.pool("rules", 1);
@@ -170,19 +166,8 @@ final class RealMachine implements Machine, AutoCloseable {
 
   @Override
   public synchronized ArchiveFiles archiveFiles(long cluster) {
-    archive = archive != null ? archive : new DiskArchive(archiveFolder(), cluster, ledgerWants);
+    archive = archive != null ? archive : new DiskArchive(config.dir().resolve("archive"), cluster);
     return archive;
-  }
-
-  @Override
-  public synchronized void trimClosedArchive() throws IOException {
-    if (archive == null) {
-      DiskArchive.trim(archiveFolder(), ledgerWants);
-    }
-  }
-
-  private Path archiveFolder() {
-    return config.dir().resolve("archive");
   }
 
   @Override

@@ -75,16 +75,7 @@ final class RunningStages implements AutoCloseable {
           new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
       var figures = new Figures(config.dir(), tls, sockets);
       var machine =
-          keep(
-              new RealMachine(
-                  config,
-                  memory,
-                  workers,
-                  sockets,
-                  wallClock,
-                  ledger::roomWanted,
-                  figures,
-                  counters));
+          keep(new RealMachine(config, memory, workers, sockets, wallClock, figures, counters));
       Stages stages = new Stages(around, machine, limits());
 
       stories =

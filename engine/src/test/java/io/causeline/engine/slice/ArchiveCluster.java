@@ -54,16 +54,10 @@ final class ArchiveCluster implements Owners {
     long margin;
 
     boolean fails;
-    long ledgerWants;
 
     @Override
     public Room room() {
-      return new Room(ledgerWants > 0 ? 0 : capacity - bytes(), capacity + margin > 0);
-    }
-
-    @Override
-    public long owedBytes() {
-      return ledgerWants == 0 ? 0 : ledgerWants - (capacity - bytes());
+      return new Room(capacity - bytes(), capacity + margin > 0);
     }
 
     long bytes() {

@@ -117,7 +117,7 @@ public final class Supervisor implements AutoCloseable {
     this.tls = tls;
     this.limits = limits;
     room = new DiskRoom(config.dir(), limits);
-    transfer = new StoreTransfer(replica, folder, peers, room);
+    transfer = new StoreTransfer(replica, folder, peers);
     leadership = new Leadership(() -> instance, config, timers);
     voterSelection = new VoterSelection(() -> instance, replica::membership, this::isLowOnDisk);
     survey = new Survey(peers, config.founders());
@@ -129,10 +129,6 @@ public final class Supervisor implements AutoCloseable {
 
   public boolean lowOnDisk() {
     return room.low();
-  }
-
-  public long roomWanted() {
-    return room.bytesWanted();
   }
 
   private boolean isLowOnDisk(String monitor) {
@@ -150,8 +146,7 @@ public final class Supervisor implements AutoCloseable {
 
   /** Null while this monitor has a vote and a leader, or follows a voter that has. */
   public @Nullable String problem() {
-    String known = observer.leader() == null ? problem : null;
-    return known == null ? null : Objects.requireNonNullElse(room.shortage(), known);
+    return observer.leader() == null ? problem : null;
   }
 
   public @Nullable Voter leader() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -37,23 +36,6 @@ class DiskArchiveTest {
       assertThatThrownBy(() -> archive.read("1.slices", 0, read, 1))
           .isInstanceOf(EOFException.class);
     }
-  }
-
-  @Test
-  void anArchiveThatIsNotOpenMakesWayForTheLedgerOnlyIfThatHelps() throws IOException {
-    // It has no blocks, and is so large that others' use of this disk does not matter.
-    long size = 1L << 40;
-    Path volume = folder.resolve("f000000000000007-0.slices");
-    try (var file = new RandomAccessFile(volume.toFile(), "rw")) {
-      file.setLength(size);
-    }
-    long free = folder.toFile().getUsableSpace();
-
-    DiskArchive.trim(folder, () -> 0);
-    DiskArchive.trim(folder, () -> free + 2 * size);
-    assertThat(volume).exists();
-    DiskArchive.trim(folder, () -> free + size / 2);
-    assertThat(volume).doesNotExist();
   }
 
   @Test
