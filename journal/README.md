@@ -12,6 +12,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ## Decisions
 
+- [A streamed response is recorded as an actor of its own](decisions/a-response-is-its-own-actor.md)
 - [A smaller archive](decisions/a-smaller-archive.md)
 - [Agendas: planning a visit once for each shape of row](decisions/agendas.md)
 - [What the agent costs, and why two targets are missed](decisions/agent-cost.md)
@@ -78,6 +79,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Rounds: what a report waits for, and what it costs](decisions/ledger-rounds.md)
 - [The ledger's store and its write path](decisions/ledger-store.md)
 - [Less compiling](decisions/less-compiling.md)
+- [Faults that were noted, and have no test](decisions/limits-with-no-test.md)
 - [Linking calls by a header](decisions/link-hosts.md)
 - [Keeping other users out of a local cluster](decisions/local-users.md)
 - [Doing periodic work less often](decisions/longer-periods.md)
@@ -133,6 +135,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The short path takes persistence, timers and asks](decisions/short-path-for-persistence.md)
 - [The agent has a short path](decisions/short-path-in-the-agent.md)
 - [Slow hops and step windows](decisions/slow-hops.md)
+- [Time that all monitors have lost](decisions/standstills.md)
 - [Monitors that are starved of processor time](decisions/starved-monitors.md)
 - [Where open matches live](decisions/state-in-memory.md)
 - [Recorded limits of gaps, counts and assumptions](decisions/statements-that-stand.md)
@@ -159,6 +162,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What the clocks cannot tell](decisions/what-clocks-cannot-tell.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
 - [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
+- [Whole paths: ends below a wildcard, and in an earlier JVM](decisions/whole-paths.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
 - [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
 - [Witnesses on demand](decisions/witnesses-on-demand.md)
@@ -171,6 +175,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A count of subscribers that only gossip had lowered did not follow their end (the rest of guest-9)](bugs/actors/a-count-that-gossip-lowers.md)
 - [A handshake on Akka 2.6.8 gave a gap](bugs/actors/a-handshake-on-older-akka.md)
 - [A log line that reached an application's actor was taken for a root (jvm-9)](bugs/actors/a-log-line-was-a-root.md)
+- [accent-4: a singleton's start did not come after its manager's spawn](bugs/actors/accent-4-a-singleton-started-from-nothing.md)
+- [accent-5: an entity's start did not come after the message that started it](bugs/actors/accent-5-an-entity-started-from-nothing.md)
+- [accent-6: a top-level pool's routees did not start after the pool's spawn](bugs/actors/accent-6-a-routee-started-from-nothing.md)
 - [The message inside one's own sharding envelope has no send (admitted-4)](bugs/actors/admitted-4-own-envelope.md)
 - [`dead letter` misses what is published as `Dropped` (admitted-5)](bugs/actors/admitted-5-dropped.md)
 - [`leaves ... unhandled` misses an FSM, and an overridden `unhandled` (admitted-6)](bugs/actors/admitted-6-unhandled.md)
@@ -185,12 +192,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [apps-5: under `transformMessages`, a message was received when it was stashed](bugs/actors/apps-5-interceptor-around-a-stash.md)
 - [apps-6: the routees of a pool that is an entity had the shard's id as their kind](bugs/actors/apps-6-routees-of-an-entity.md)
 - [apps-9 and apps-10: throws that were no `fails`](bugs/actors/apps-9-failures-in-one-step.md)
+- [attic-2: an end with no record passes for no end](bugs/actors/attic-2-end-while-switched-off.md)
+- [attic-3: a router's answer does not follow the end of a routee that was added](bugs/actors/attic-3-added-routee-found-gone.md)
+- [attic-4: a wildcard does not find actors gone whose parent has ended](bugs/actors/attic-4-wildcard-and-gone-parent.md)
+- [attic-5: a hook misses the copies of its method](bugs/actors/attic-5-hooks-on-inlined-methods.md)
 - [What a persistent actor sent as it started did not follow its earlier incarnation (admitted-11)](bugs/actors/before-the-persistence-id.md)
+- [brogue-1: entity factory is a root](bugs/actors/brogue-1-entity-factory-is-a-root.md)
+- [brogue-2: grown routee under through](bugs/actors/brogue-2-grown-routee-under-through.md)
 - [Four events that had no record (connectors-1, connectors-9, connectors-11, connectors-16)](bugs/actors/connectors-1-unrecorded-hand-overs.md)
 - [A write that was confirmed after its actor's end was no `persists` (connectors-2)](bugs/actors/connectors-2-late-writes.md)
 - [More wrong kinds, names and ids (connectors-3, -4, -5, -7 and -8)](bugs/actors/connectors-3-kinds-and-ids.md)
 - [A step that blocked was timed at its end (connectors-6, core-2, rules-4, hooks-6, agent-15b)](bugs/actors/connectors-6-records-that-were-owed.md)
 - [dialect-1: a typed restart counts a step for each child that it stops](bugs/actors/dialect-1-restart-with-children.md)
+- [dialect-2c: a behavior in a `@specialized` class missed its kind](bugs/actors/dialect-2c-specialized-kind.md)
 - [edge-1: a child that was stopped for a throw died of its parent's latest message](bugs/actors/edge-1-supervisors-decision.md)
 - [edge-4: a pool's end came after none of its routees](bugs/actors/edge-4-ends-of-relays.md)
 - [envelope-made: a buffered envelope hid a send, unless its class had been unwrapped before](bugs/actors/envelope-made.md)
@@ -225,6 +239,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
 - [What an actor did under `TestActorRef.receive` was missed](bugs/actors/test-actor-ref-receive.md)
 - [A dead letter of the framework's message did not put its listener after the recipient's end (admitted-17)](bugs/actors/the-frameworks-dead-letters.md)
+- [tide-3: a restarted JVM's answer does not follow the ends in its predecessor](bugs/actors/tide-3-gone-after-a-restart.md)
 - [turns-2, -3, -5, -6 and -7: what the holds, the namesakes and the pools missed](bugs/actors/turns-2-what-the-holds-missed.md)
 - [Two living actors of one entity in one actor system passed for one (judge-1)](bugs/actors/twins-in-one-actor-system.md)
 - [Messages that were unstashed into a new router were its actor's steps (the rest of guest-2)](bugs/actors/unstashing-into-a-router.md)
@@ -239,6 +254,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Draining a pool's queue in batches took thousands of times as long (jvm-12)](bugs/agent/a-queue-copied-at-each-drain.md)
 - [A message that was about to be stashed at the exit was reported as handled (admitted-19)](bugs/agent/a-stash-cut-off-by-the-exit.md)
 - [On JDK 21, one `submit` to a virtual-thread executor made the node a gap (jvm-7)](bugs/agent/a-virtual-submit-on-jdk-21.md)
+- [accent-2: a shutdown hook came after nothing](bugs/agent/accent-2-shutdown-hooks.md)
+- [accent-3: a task of the coordinated shutdown did not come after the step that added it](bugs/agent/accent-3-shutdown-tasks.md)
 - [`causeline spool` kept a dead node's files from the agents that could ship them](bugs/agent/admin-14-locks-kept-with-no-monitor.md)
 - [A successor deleted a killed container's ring to make room that it did not need](bugs/agent/admin-4-room-before-shipping.md)
 - [A finder ended a node whose ring it could not see](bugs/agent/admin-9-ended-without-its-ring.md)
@@ -303,6 +320,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [tell-3 and tell-4: two alerts outlived the edit that mended them](bugs/alerts/tell-3-figures-that-outlive-an-edit.md)
 - [tell-3 (rest): renaming a pattern's variables hid its error](bugs/alerts/tell-3-renamed-variables.md)
 - [tell-6: a webhook gave up a report at its first 403](bugs/alerts/tell-6-one-refusal-gives-up.md)
+- [A webhook's last word of a gap was an older version (tide-5)](bugs/alerts/tide-5-older-version-of-a-gap.md)
 - [A webhook's host with an underscore was refused for a false reason](bugs/alerts/webhook-host-with-an-underscore.md)
 
 ### Clients
@@ -351,6 +369,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [page-46: screens were blank while they loaded, and a move lost the reader's place](bugs/clients/page-46-blank-screens-and-lost-place.md)
 - [page-47: `demo` ignored `TMPDIR`](bugs/clients/page-47-demo-ignores-tmpdir.md)
 - [tell-7b, history-1d and connectors-17b: what three fixes left, and two doubts that were none](bugs/clients/rows-that-stay-open.md)
+- [seed-160400000203: a takeover with no checkpoint counts a moment twice](bugs/clients/seed-160400000203-counted-twice.md)
 - [tell-2: the page behind `causeline web` stayed with a removed monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md)
 - [tell-8: followers of a monitor that was given a vote skipped reports](bugs/clients/tell-8-feed-skips-at-a-new-vote.md)
 
@@ -360,6 +379,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-30: what a node recorded after 17 minutes without monitors was thrown away](bugs/clocks/admitted-30-long-outage.md)
 - [Cluster time began tens of milliseconds behind the wall clock (oracle-1)](bugs/clocks/cluster-time-starts-behind.md)
 - [A frozen machine's stale times decided deadlines](bugs/clocks/core-1-misdated-records.md)
+- [An answer that is as slow as a freeze was long hides it (ebb-1)](bugs/clocks/ebb-1-answer-as-slow-as-the-freeze.md)
 - [A leader that is frozen briefly sets the cluster's time back (gale-2)](bugs/clocks/gale-2-frozen-leader-sets-time-back.md)
 - [ops-5: `status` advised a restart that no longer reset cluster time](bugs/clocks/ops-5-advice-on-cluster-time.md)
 - [A growing clock error made sequence rules pass over events (record-1)](bugs/clocks/record-1-growing-clock-error.md)
@@ -375,6 +395,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Cluster time stands still while the monitors' machine is suspended (skew-9)](bugs/clocks/skew-9-suspended-monitors.md)
 - [Many brief freezes of the leader set the cluster's time back (thaw-2)](bugs/clocks/thaw-2-stuttering-leader.md)
 - [A freeze of all monitors stretches the windows that span it (thaw-3)](bugs/clocks/thaw-3-all-monitors-frozen.md)
+- [A slow answer vouches for a frozen node's times (tide-1)](bugs/clocks/tide-1-slow-answer-hides-a-freeze.md)
+- [One frozen monitor misdates the nodes that it serves (tide-2)](bugs/clocks/tide-2-frozen-monitor-misdates-a-node.md)
 
 ### Futures
 
@@ -449,6 +471,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
 - [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
+- [fleet-reopened: a match that a late pass had opened could lose its only gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md)
 - [Correct flows through a JVM that was wrongly declared gone were reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
 - [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
 - [A late joiner puts an edited rule's whole past under a gap (gale-4)](bugs/gaps/gale-4-late-joiner-after-a-restart.md)
@@ -463,9 +486,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [libs-11: a new witness does not know the end of a pod that is deleted](bugs/gaps/libs-11-new-witness-forgets-an-end.md)
 - [The witness was blind on a dead connection (libs-9)](bugs/gaps/libs-9-witness-dead-watch.md)
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
+- [loft-1: act while off never ages](bugs/gaps/loft-1-act-while-off-never-ages.md)
+- [loft-2: remote miss with a hashed kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md)
+- [loft-3: deferred event is an open write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md)
 - [Violations beside a lost node had a gap and no suspect](bugs/gaps/missing-suspects.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [A JVM that was wrongly declared gone, and then died, had no gap (noted-23)](bugs/gaps/noted-23-wrongly-gone.md)
+- [old-thread: `through` doubts the callbacks of a thread that has run for long](bugs/gaps/old-thread-through.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
 - [A peer that only a silent node knew got no gap (ordeal-1, core-4d's rest)](bugs/gaps/ordeal-1-peer-of-a-silent-node.md)
@@ -588,6 +615,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
 - [Hangs, leaks and late answers that were on record](bugs/overload/hangs-and-late-answers.md)
+- [`checkedThrough` grows old while no node runs (idle-lag)](bugs/overload/idle-lag.md)
 - [press-3: beside rules with many literals, each edit stopped all checking](bugs/overload/lists-of-literals.md)
 - [guest-1: one actor's retry loop ran a monitor out of heap](bugs/overload/loop-on-one-key.md)
 - [Searches that each fitted the heap did not fit it together](bugs/overload/many-searches-at-once.md)
@@ -621,6 +649,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
 - [admitted-33: an outage that was longer than the log was not checked at all](bugs/recovery/admitted-33-outage-over-the-log.md)
 - [all-empty: monitors took a volume that was not mounted for an empty disk](bugs/recovery/all-empty-volume-not-mounted.md)
+- [A spool folder that takes no file hid a whole run (attic-1)](bugs/recovery/attic-1-no-inode-hides-a-run.md)
+- [A cluster whose archives stored nothing was steady (attic-6)](bugs/recovery/attic-6-steady-with-no-archive.md)
 - [A backup that is unpacked over a ledger leaves a hole in it (cellar-5)](bugs/recovery/cellar-5-backup-unpacked-over-a-ledger.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
 - [chore-1, chore-3: two more runs past a lost history left no gap](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
@@ -646,6 +676,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [tools-1: a backup beside two older survivors gave false reports](bugs/recovery/tools-1-backup-beside-survivors.md)
 - [A recovery dismissed lost voters that it did not need to (tools-3)](bugs/recovery/tools-3-lost-voters-dismissed.md)
 - [A majority that was given up went on as a second cluster](bugs/recovery/upkeep-1-second-cluster.md)
+- [vault-1: spool command passes over a note](bugs/recovery/vault-1-spool-command-passes-over-a-note.md)
 
 ### Rules
 
@@ -705,9 +736,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [ops-2: a new authority locked every agent out](bugs/security/ops-2-new-authority-locks-agents-out.md)
 - [A replaced authority's admin still got in](bugs/security/upkeep-5-resumed-sessions.md)
 - [upkeep-7: renewing the agents' certificate brought back the old hash key](bugs/security/upkeep-7-renewal-and-the-hash-key.md)
+- [vault-3: probe locks a good agent out](bugs/security/vault-3-probe-locks-a-good-agent-out.md)
 
 ### Services
 
+- [accent-1: what is sent for a malformed Kafka record does not follow its write](bugs/services/accent-1-record-that-cannot-be-deserialized.md)
+- [accent-7: a body that is read byte by byte has no entrance before its end](bugs/services/accent-7-body-read-byte-by-byte.md)
 - [What a stream sent while it started was reported (agent-4)](bugs/services/agent-4-stream-start.md)
 - [A request with a late body came after earlier requests (agent-6)](bugs/services/agent-6-http-body.md)
 - [apps-8: requests to a handler of one connection were put in order](bugs/services/apps-8-http-connection-handlers.md)
@@ -734,6 +768,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [idiom-1b: a streamed response comes after the routes of other streamed responses](bugs/services/idiom-1b-two-streamed-responses.md)
 - [idiom-3: `through` does not pass from a route to its streamed response](bugs/services/idiom-3-streamed-after-an-ask.md)
 - [idiom-4: the last element of `groupedWithin` loses its causes](bugs/services/idiom-4-last-of-a-group.md)
+- [A Java connection's handler comes after its earlier requests](bugs/services/java-connection-handlers.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
 - [noted-22: a Kafka read is linked to another record with its offset, timestamp and sizes](bugs/services/noted-22-record-with-the-same-proof.md)
 - [noted-7: a JVM with no agent gets no gap if only Kafka or calls reach it](bugs/services/noted-7-writer-with-no-agent.md)
@@ -767,6 +802,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [After time was put aside, gaps blamed a JVM that did not exist (shift-5)](bugs/stores/shift-5-skip-blames-another-jvm.md)
 - [One old recovery left a concurrency rule unchecked for good (strain-5)](bugs/stores/strain-5-old-journal-doubts-races.md)
 - [A monitor that was away blamed a JVM that did not exist (tally-1)](bugs/stores/tally-1-late-writes-missed.md)
+- [tide-4: an exit passed for clean while a stored write had no answer](bugs/stores/tide-4-write-at-an-exit.md)
 
 ### Tests
 
@@ -785,6 +821,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An upgrade never ends on disks that the archives have filled (cellar-6)](bugs/upgrades/cellar-6-archive-blocks-an-upgrade.md)
 - [An upgrade forgets a peer with no agent (census-4)](bugs/upgrades/census-4-upgrade-forgets-a-peer.md)
 - [A mute on reports of 0.6.0 outlasts a change of the rule's trigger (chore-4)](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md)
+- [A mute of 0.6.0 outlasts a changed declaration (hush-1-declaration)](bugs/upgrades/hush-1-declaration.md)
 - [A mute on reports of 0.6.0 is accepted and mutes nothing (hush-1)](bugs/upgrades/hush-1-new-mute-mutes-nothing.md)
 - [`rules apply` hands a mute of 0.6.0 to a newer clause (hush-3)](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md)
 - [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
@@ -793,11 +830,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
 - [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
 - [Switching on a rule that 0.1.0 stored put its whole past under a gap (tools-4)](bugs/upgrades/tools-4-old-rule-switched-on.md)
+- [vault-2: unused declaration ends a mute](bugs/upgrades/vault-2-unused-declaration-ends-a-mute.md)
 
 ## Ids
 
 | Id | Entries |
 |---|---|
+| `accent-1` | [accent-1-record-that-cannot-be-deserialized](bugs/services/accent-1-record-that-cannot-be-deserialized.md) |
+| `accent-2` | [accent-2-shutdown-hooks](bugs/agent/accent-2-shutdown-hooks.md) |
+| `accent-3` | [accent-3-shutdown-tasks](bugs/agent/accent-3-shutdown-tasks.md) |
+| `accent-4` | [accent-4-a-singleton-started-from-nothing](bugs/actors/accent-4-a-singleton-started-from-nothing.md) |
+| `accent-5` | [accent-5-an-entity-started-from-nothing](bugs/actors/accent-5-an-entity-started-from-nothing.md) |
+| `accent-6` | [accent-6-a-routee-started-from-nothing](bugs/actors/accent-6-a-routee-started-from-nothing.md) |
+| `accent-7` | [accent-7-body-read-byte-by-byte](bugs/services/accent-7-body-read-byte-by-byte.md) |
 | `admin-1` | [admin-1-refilled-archive-drops-newest](bugs/recovery/admin-1-refilled-archive-drops-newest.md) |
 | `admin-2` | [admin-2-full-archives-make-no-copies](bugs/membership/admin-2-full-archives-make-no-copies.md) |
 | `admin-3` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
@@ -900,6 +945,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `apps-12` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `apps-13` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `archive-rounds` | [needless-gaps](decisions/needless-gaps.md) |
+| `attic-1` | [attic-1-no-inode-hides-a-run](bugs/recovery/attic-1-no-inode-hides-a-run.md) |
+| `attic-2` | [attic-2-end-while-switched-off](bugs/actors/attic-2-end-while-switched-off.md) |
+| `attic-3` | [attic-3-added-routee-found-gone](bugs/actors/attic-3-added-routee-found-gone.md) |
+| `attic-4` | [attic-4-wildcard-and-gone-parent](bugs/actors/attic-4-wildcard-and-gone-parent.md) |
+| `attic-5` | [attic-5-hooks-on-inlined-methods](bugs/actors/attic-5-hooks-on-inlined-methods.md) |
+| `attic-6` | [attic-6-steady-with-no-archive](bugs/recovery/attic-6-steady-with-no-archive.md) |
 | `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [audit-of-0.5.0](decisions/audit-of-0.5.0.md) |
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
@@ -925,6 +976,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-17` | [bridge-17-call-credentials](bugs/services/bridge-17-call-credentials.md) |
 | `bridge-18` | [bridge-18-repeated-batch](bugs/services/bridge-18-repeated-batch.md) |
+| `brogue-1` | [brogue-1-entity-factory-is-a-root](bugs/actors/brogue-1-entity-factory-is-a-root.md) |
+| `brogue-2` | [brogue-2-grown-routee-under-through](bugs/actors/brogue-2-grown-routee-under-through.md) |
 | `cellar-1` | [cellar-1-renewal-that-cannot-work](bugs/security/cellar-1-renewal-that-cannot-work.md) |
 | `cellar-2` | [cellar-2-renewal-read-once](bugs/security/cellar-2-renewal-read-once.md) |
 | `cellar-3` | [cellar-3-renewed-agent-still-alerts](bugs/alerts/cellar-3-renewed-agent-still-alerts.md) |
@@ -992,7 +1045,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `crossing-old-order` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `dialect-1` | [dialect-1-restart-with-children](bugs/actors/dialect-1-restart-with-children.md) |
-| `dialect-2` | [dialect-2-nested-kind](bugs/rules/dialect-2-nested-kind.md), [dialect-2b-local-object](bugs/rules/dialect-2b-local-object.md) |
+| `dialect-2` | [dialect-2c-specialized-kind](bugs/actors/dialect-2c-specialized-kind.md), [dialect-2-nested-kind](bugs/rules/dialect-2-nested-kind.md), [dialect-2b-local-object](bugs/rules/dialect-2b-local-object.md) |
 | `dialect-3` | [dialect-3-replaced-offer](bugs/services/dialect-3-replaced-offer.md) |
 | `dialect-4` | [dialect-4-wait-in-a-batch](bugs/services/dialect-4-wait-in-a-batch.md) |
 | `dialect-5` | [dialect-5-local-enum](bugs/rules/dialect-5-local-enum.md) |
@@ -1005,6 +1058,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `early-read-wait` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
+| `ebb-1` | [ebb-1-answer-as-slow-as-the-freeze](bugs/clocks/ebb-1-answer-as-slow-as-the-freeze.md) |
 | `edge-1` | [edge-1-supervisors-decision](bugs/actors/edge-1-supervisors-decision.md) |
 | `edge-2` | [test-actor-ref-receive](bugs/actors/test-actor-ref-receive.md) |
 | `edge-3` | [learning-of-a-streams-end](bugs/services/learning-of-a-streams-end.md) |
@@ -1022,9 +1076,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `envelope-proxy` | [envelope-made](bugs/actors/envelope-made.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
-| `feed-behind-late` | [feed-behind](bugs/recovery/feed-behind.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
-| `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
+| `fleet-churn` | [fleet-reopened-match-under-a-checked-gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
@@ -1072,7 +1125,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hooks-4` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-5` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md), [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [hooks-6f-a-library-stashes](bugs/actors/hooks-6f-a-library-stashes.md), [hooks-6l-a-continuations-step](bugs/actors/hooks-6l-a-continuations-step.md), [tentative-steps](decisions/tentative-steps.md) |
-| `hush-1` | [hush-1-new-mute-mutes-nothing](bugs/upgrades/hush-1-new-mute-mutes-nothing.md) |
+| `hush-1` | [hush-1-declaration](bugs/upgrades/hush-1-declaration.md), [hush-1-new-mute-mutes-nothing](bugs/upgrades/hush-1-new-mute-mutes-nothing.md) |
 | `hush-2` | [hush-2-reopen-ends-another-groups-mark](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md) |
 | `hush-3` | [hush-3-apply-hands-a-mute-to-a-new-clause](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md) |
 | `hush-4` | [hush-4-deleted-return](bugs/alerts/hush-4-deleted-return.md) |
@@ -1172,6 +1225,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
 | `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
 | `load-4` | [load-4-start-on-a-full-disk](bugs/ledger/load-4-start-on-a-full-disk.md) |
+| `loft-1` | [loft-1-act-while-off-never-ages](bugs/gaps/loft-1-act-while-off-never-ages.md) |
+| `loft-2` | [loft-2-remote-miss-with-a-hashed-kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md) |
+| `loft-3` | [loft-3-deferred-event-is-an-open-write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md) |
 | `loop-completes` | [loop-completes](bugs/futures/loop-completes.md) |
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
@@ -1190,12 +1246,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-12` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-13` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-14` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-15` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-16` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-17` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-18` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-19` | [noted-19-a-tie-of-either](bugs/futures/noted-19-a-tie-of-either.md) |
 | `noted-20` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md) |
 | `noted-21` | [noted-21-incarnation-lost-whole](bugs/order/noted-21-incarnation-lost-whole.md) |
 | `noted-22` | [noted-22-record-with-the-same-proof](bugs/services/noted-22-record-with-the-same-proof.md) |
 | `noted-23` | [noted-23-wrongly-gone](bugs/gaps/noted-23-wrongly-gone.md) |
+| `noted-24` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-25` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-26` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md) |
 | `noted-27` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
@@ -1204,6 +1265,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-31` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-32` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-33` | [noted-33-agent-check-and-settings](bugs/agent/noted-33-agent-check-and-settings.md) |
+| `noted-34` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-35` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-36` | [noted-36-the-exit-waits](bugs/agent/noted-36-the-exit-waits.md) |
 | `noted-37` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
@@ -1215,18 +1277,38 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-43` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-44` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-45` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-46` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-47` | [noted-47-stack-overflow-stops-the-ring](bugs/agent/noted-47-stack-overflow-stops-the-ring.md) |
+| `noted-48` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-49` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-51` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
-| `noted-52` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-52` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-53` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-54` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-55` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-56` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-57` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-58` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-59` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-60` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-61` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-62` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-63` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-66` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-67` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-68` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-69` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-70` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-71` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-72` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-73` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-74` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-75` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `old-agents` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-clusters` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
+| `old-thread` | [old-thread-through](bugs/gaps/old-thread-through.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
 | `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
@@ -1375,10 +1457,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-12400003823` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-100000002512` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000007465` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000008579` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
-| `seed-100000008863` | [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000008863` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140010059774` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010066681` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1389,6 +1472,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-150010059722` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010075194` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-160010000820` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-160400000203` | [seed-160400000203-counted-twice](bugs/clients/seed-160400000203-counted-twice.md) |
 | `seed-166010000833` | [seed-166010000833-suspect-replaced](bugs/gaps/seed-166010000833-suspect-replaced.md) |
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [missing-suspects](bugs/gaps/missing-suspects.md), [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1473,6 +1557,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `thaw-1` | [thaw-1-feed-never-ends](bugs/recovery/thaw-1-feed-never-ends.md) |
 | `thaw-2` | [thaw-2-stuttering-leader](bugs/clocks/thaw-2-stuttering-leader.md) |
 | `thaw-3` | [thaw-3-all-monitors-frozen](bugs/clocks/thaw-3-all-monitors-frozen.md) |
+| `tide-1` | [tide-1-slow-answer-hides-a-freeze](bugs/clocks/tide-1-slow-answer-hides-a-freeze.md) |
+| `tide-2` | [tide-2-frozen-monitor-misdates-a-node](bugs/clocks/tide-2-frozen-monitor-misdates-a-node.md) |
+| `tide-3` | [tide-3-gone-after-a-restart](bugs/actors/tide-3-gone-after-a-restart.md) |
+| `tide-4` | [tide-4-write-at-an-exit](bugs/stores/tide-4-write-at-an-exit.md) |
+| `tide-5` | [tide-5-older-version-of-a-gap](bugs/alerts/tide-5-older-version-of-a-gap.md) |
 | `tools-1` | [tools-1-backup-beside-survivors](bugs/recovery/tools-1-backup-beside-survivors.md) |
 | `tools-2` | [tools-2-many-switches](bugs/rules/tools-2-many-switches.md) |
 | `tools-3` | [tools-3-lost-voters-dismissed](bugs/recovery/tools-3-lost-voters-dismissed.md) |
@@ -1510,6 +1599,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `upkeep-11` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-12` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `vault-1` | [vault-1-spool-command-passes-over-a-note](bugs/recovery/vault-1-spool-command-passes-over-a-note.md) |
+| `vault-2` | [vault-2-unused-declaration-ends-a-mute](bugs/upgrades/vault-2-unused-declaration-ends-a-mute.md) |
+| `vault-3` | [vault-3-probe-locks-a-good-agent-out](bugs/security/vault-3-probe-locks-a-good-agent-out.md) |
+| `vault-4` | [cellar-6-archive-blocks-an-upgrade](bugs/upgrades/cellar-6-archive-blocks-an-upgrade.md) |
 | `verdicts-1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
 | `verdicts-2` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
 | `verdicts-3` | [agent-3-clean-exit](bugs/agent/agent-3-clean-exit.md) |

@@ -26,6 +26,13 @@ The same ran again once searches and linking had bounds on their heap, and a thr
 Again nothing was false, missed, late or under a gap. The median is 5% lower, within the spread. The watching thread takes 15 ns a message, or 1%.
 The host held back the processors for 256 s during the second run of b88baaf8. The bounds on many hot keys and on simultaneous answers came later.
 
+It ran a third time with nearly all fixes, and again nothing was false, missed, late or under a gap:
+
+| Messages a monitor core-second | Run 1 | 2 | 3 | Median | Delay, p99 |
+|---|---|---|---|---|---|
+| 84ec952b | 532,713 | 557,505 | 547,104 | 547,104 | 1.8 to 2.0 s |
+| f21c1cd1 | 556,891 | 571,243 | 575,682 | 571,243 | 1.7 to 1.8 s |
+
 ## The agent
 
 `bench/run agent-cost --runs 1 --warm-up 3 --width 2 --case MESSAGE,CALLBACK,ASK` ran three times on each commit, in turn, on the same kind of machine.

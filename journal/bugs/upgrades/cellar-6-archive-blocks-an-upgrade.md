@@ -6,7 +6,7 @@
 
 **Cause.** After a change of format, all but the proposer copy the whole database beside their own (`Founding.tailOf`). `DiskArchive.room` leaves a fixed amount free, whatever the database's size, and a failed copy is deleted before the shortage has lasted. This was read from the code.
 
-**Fix.** An offer of the database states its size. Every copy waits for that much room first, also that of a monitor which is far behind or takes a free vote. The archive drops its oldest volumes until the rest of the copy fits (`Archive.dropOwed`), and fetches its share again afterwards.
+**A fix that was undone.** An offer of the database states its size. Every copy waits for that much room first, also that of a monitor which is far behind or takes a free vote. The archive drops its oldest volumes until the rest of the copy fits (`Archive.dropOwed`), and fetches its share again afterwards.
 It drops nothing if all of it would be too little. The monitor then says how much it needs, and no longer fills the disk with a copy that must fail. A monitor with no ledger has not opened its archive, so `DiskArchive.trim` does the same there.
 
 In the find, two archives went from 303 MB to 1 MB, and had 304 MB again 27 s later.
@@ -16,6 +16,7 @@ In the find, two archives went from 303 MB to 1 MB, and had 304 MB again 27 s la
 | The archive always leaves the database's size free | 0.6.0 has filled the disks already |
 | A monitor deletes its own database first | For a time the reports would be on one disk |
 
-**Cost.** A slice is lost if all its holders drop it, and a verdict that needs it is a gap. The changelog says to make room first.
+**Why it was undone (vault-4).** It passed over the guard for brief shortages. When another program filled the disks for 25 s of an upgrade, two of three archives were emptied, and 3 of 10 old stories were gone.
+Lost records are worse than an upgrade that waits for room. Dropping only after 30 s of continued want should mend it, and was not finished.
 
-**Tests.** `DiskTest.aCopyOfTheDatabaseAsksForRoomAndWaitsForIt`, and one each in `ArchiveCopiesTest` and `DiskArchiveTest`, all seen failing. `lab/finds/run cellar-6`.
+**Tests.** `lab/finds/run cellar-6`, expected to fail, and `lab/finds/run vault-4`.
