@@ -20,7 +20,7 @@ public final class Auditor extends SecurityManager {
       String type = call.getClassName();
       if (type.startsWith("io.causeline.agent.") || type.startsWith("io.causeline.recorder.")) {
         places.append(' ').append(call.getFileName()).append(':').append(call.getLineNumber());
-        if (type.startsWith("io.causeline.agent.hooks.")
+        if ((type.startsWith("io.causeline.agent.hooks.") || type.contains("Hooks$"))
             && !call.getMethodName().startsWith("lambda$")) {
           say(places.insert(0, permission.getName()).insert(0, "NEEDS ").toString());
           return;

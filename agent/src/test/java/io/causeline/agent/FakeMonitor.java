@@ -1,6 +1,6 @@
 package io.causeline.agent;
 
-import io.causeline.recorder.Transcript;
+import io.causeline.recorder.doubles.Transcript;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;

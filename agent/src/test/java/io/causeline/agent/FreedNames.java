@@ -1,6 +1,6 @@
 package io.causeline.agent;
 
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.Glob;
 import java.util.Collection;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.Role;
 import java.util.ArrayList;
 import java.util.HashMap;

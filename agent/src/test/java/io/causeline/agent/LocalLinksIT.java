@@ -2,7 +2,7 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.TraceFields;
 import java.nio.file.Files;

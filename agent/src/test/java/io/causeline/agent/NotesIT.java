@@ -3,7 +3,7 @@ package io.causeline.agent;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;

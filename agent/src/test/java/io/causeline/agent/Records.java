@@ -2,8 +2,8 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript;
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.Transcript;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;

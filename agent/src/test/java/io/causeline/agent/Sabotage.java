@@ -24,12 +24,16 @@ final class Sabotage {
   static Path agentWhoseHooksThrow(Path folder) throws IOException {
     Path jar = Files.copy(App.AGENT, folder.resolve(App.AGENT.getFileName()));
     try (FileSystem zip = FileSystems.newFileSystem(jar);
-        Stream<Path> files = Files.list(zip.getPath("io/causeline/agent/hooks"))) {
-      for (Path file : files.toList()) {
+        Stream<Path> files = Files.walk(zip.getPath("io/causeline/agent"))) {
+      for (Path file : files.filter(Sabotage::isHook).toList()) {
         Files.write(file, rewrite(Files.readAllBytes(file), Throwing::new));
       }
     }
     return jar;
+  }
+
+  private static boolean isHook(Path file) {
+    return file.toString().contains("/hooks/") || file.toString().contains("Hooks$");
   }
 
   /** Has the message buffer call a copy of a hooked method, as an inlining compiler would. */

@@ -3,8 +3,8 @@ package io.causeline.agent;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript;
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.Transcript;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;

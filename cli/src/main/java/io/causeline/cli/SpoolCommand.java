@@ -2,7 +2,7 @@ package io.causeline.cli;
 
 import io.causeline.api.Refusal;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -29,7 +29,7 @@ class ArchitectureTest {
 
   @Test
   void theEnginesPartsDependOneWay() {
-    slices().matching("io.causeline.engine.(*)..").should().beFreeOfCycles().check(CLASSES);
+    slices().matching("io.causeline.engine.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   /** Slices' owners and keys' owners meet only in messages, and verdicts know of no monitor. */

@@ -6,7 +6,7 @@ import io.causeline.api.ApiClient;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
 import java.time.Duration;

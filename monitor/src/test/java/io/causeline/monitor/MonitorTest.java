@@ -12,7 +12,7 @@ import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCost;

@@ -7,7 +7,7 @@ import io.causeline.api.Status;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.wire.BatchWriter;

@@ -8,7 +8,6 @@ import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.SharedClock;
-import io.causeline.recorder.shipping.Registration;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
@@ -37,7 +36,7 @@ public final class Application implements RecordingOrder.Follower {
     follow(assignment, Namesakes.NONE);
   }
 
-  synchronized void follow(RecordingOrder assignment, Namesakes namesakes) {
+  public synchronized void follow(RecordingOrder assignment, Namesakes namesakes) {
     if (exited) {
       return;
     }
@@ -78,7 +77,7 @@ public final class Application implements RecordingOrder.Follower {
   }
 
   /** Takes every later assignment as switched off. */
-  synchronized void recordNothing() {
+  public synchronized void recordNothing() {
     recordsNothing = true;
   }
 

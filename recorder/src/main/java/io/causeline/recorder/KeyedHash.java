@@ -29,7 +29,7 @@ public final class KeyedHash {
   private final ByteWriter canonical = new ByteWriter();
   private volatile @Nullable Mac mac;
 
-  KeyedHash(byte @Nullable [] key) {
+  public KeyedHash(byte @Nullable [] key) {
     this.key = key;
   }
 

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes to standard error, since touching a logging framework could change how it is set up. */
 public final class Log {
-  static final String PREFIX = "causeline: ";
+  public static final String PREFIX = "causeline: ";
 
   private static final long REPEAT_AFTER_NANOS = 60_000_000_000L;
 

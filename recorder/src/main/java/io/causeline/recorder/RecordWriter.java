@@ -15,7 +15,6 @@ import io.causeline.recorder.ring.Payload;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.Ties;
-import io.causeline.recorder.shipping.Registration;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
@@ -41,14 +40,14 @@ public final class RecordWriter {
   private static final long ROOT_FRESH_MICROS = 1_000;
 
   public final Losses losses = new Losses();
-  final Standstill exit = new Standstill();
+  public final Standstill exit = new Standstill();
   final Ties ties = new Ties(Memory.onHeap(Segment.LOSSES));
 
   /** These three are set before anything is recorded, and only for a real application. */
-  @Nullable Sightings sightings;
+  public @Nullable Sightings sightings;
 
   @Nullable Locator locator;
-  @Nullable SendFinder sendFinder;
+  public @Nullable SendFinder sendFinder;
 
   /** Null while the node is not registered, is switched off, or has closed. */
   private volatile @Nullable Recording recording;

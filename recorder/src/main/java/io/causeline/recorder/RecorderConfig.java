@@ -1,8 +1,8 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.ring.Ring;
-import io.causeline.recorder.shipping.MonitorList;
-import io.causeline.recorder.shipping.Spool;
+import io.causeline.recorder.shipper.link.MonitorList;
+import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
@@ -125,7 +125,7 @@ public record RecorderConfig(
    * looks like a monitor's address, the name and the credentials. Its buffers are the smallest.
    * Returns null if they name no monitor.
    */
-  static @Nullable RecorderConfig salvage(String options) {
+  public static @Nullable RecorderConfig salvage(String options) {
     List<String> monitors = new ArrayList<>();
     String name = defaultName();
     Path credentials = null;

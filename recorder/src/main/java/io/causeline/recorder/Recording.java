@@ -1,7 +1,6 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.fields.AppliedPlan;
-import io.causeline.recorder.shipping.Registration;
 
 /** All that an application thread needs in order to record, changed by one volatile write. */
 public record Recording(Registration registration, AppliedPlan appliedPlan) {}

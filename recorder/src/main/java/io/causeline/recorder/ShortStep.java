@@ -9,7 +9,6 @@ import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.recorder.ring.Ring;
-import io.causeline.recorder.shipping.Registration;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;

@@ -3,6 +3,8 @@ package io.causeline.recorder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.causeline.recorder.doubles.MemoryNode;
+import io.causeline.recorder.doubles.Transcript;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;

@@ -3,7 +3,9 @@ package io.causeline.recorder;
 import static io.causeline.wire.Values.UNREADABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.MemoryNode;
+import io.causeline.recorder.doubles.Transcript;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.Elements;

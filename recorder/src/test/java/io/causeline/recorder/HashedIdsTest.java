@@ -4,7 +4,9 @@ import static io.causeline.wire.Values.UNREADABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.MemoryNode;
+import io.causeline.recorder.doubles.Transcript;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Mark;

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.doubles.Transcript;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.protocol.AgentMessage;

@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;

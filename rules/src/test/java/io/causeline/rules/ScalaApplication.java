@@ -2,8 +2,8 @@ package io.causeline.rules;
 
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.MemoryNode;
-import io.causeline.recorder.Transcript;
+import io.causeline.recorder.doubles.MemoryNode;
+import io.causeline.recorder.doubles.Transcript;
 import io.causeline.rules.classes.ClassIndex;
 import java.io.File;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.causeline.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.causeline.recorder.Transcript;
+import io.causeline.recorder.doubles.Transcript;
 import io.causeline.wire.Values;
 import java.nio.file.Path;
 import java.util.List;

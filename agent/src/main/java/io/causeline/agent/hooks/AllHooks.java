@@ -1,5 +1,16 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.grpc.GrpcCancelHooks;
+import io.causeline.agent.grpc.GrpcHooks;
+import io.causeline.agent.http.BodyHooks;
+import io.causeline.agent.http.HttpHooks;
+import io.causeline.agent.http.JdkClientHooks;
+import io.causeline.agent.http.JdkServerHooks;
+import io.causeline.agent.http.PlayHooks;
+import io.causeline.agent.kafka.KafkaHooks;
+import io.causeline.agent.streams.ElementHooks;
+import io.causeline.agent.streams.SourceHooks;
+import io.causeline.agent.streams.StreamHooks;
 import io.causeline.agent.weave.Site;
 import java.util.ArrayList;
 import java.util.List;

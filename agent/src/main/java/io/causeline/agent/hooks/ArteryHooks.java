@@ -1,13 +1,13 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.remoting.FrameBuffer;
 import io.causeline.agent.trace.remoting.Links;
 import io.causeline.agent.trace.remoting.Peer;

@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.services.RequestHandling;
+import io.causeline.agent.http.RequestHandling;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;

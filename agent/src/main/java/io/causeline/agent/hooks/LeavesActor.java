@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Thrown;

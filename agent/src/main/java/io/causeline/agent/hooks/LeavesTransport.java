@@ -1,7 +1,7 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import org.jspecify.annotations.Nullable;

@@ -1,19 +1,19 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.actors.Activation;
 import io.causeline.agent.trace.actors.Arrivals;
 import io.causeline.agent.trace.actors.Deaths;
 import io.causeline.agent.trace.actors.Ending;
-import io.causeline.agent.trace.actors.Lane;
 import io.causeline.agent.trace.actors.Routing;
 import io.causeline.agent.trace.actors.Spawns;
 import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

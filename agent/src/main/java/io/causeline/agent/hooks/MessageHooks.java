@@ -1,8 +1,6 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
@@ -10,9 +8,11 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.ActorHolder;
 import io.causeline.agent.trace.actors.DeadLetters;
 import io.causeline.agent.trace.actors.HandlerEvents;
-import io.causeline.agent.trace.actors.Lane;
 import io.causeline.agent.trace.actors.Misses;
 import io.causeline.agent.trace.actors.Omissions;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

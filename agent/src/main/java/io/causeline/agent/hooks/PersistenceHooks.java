@@ -1,16 +1,16 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Watched;
-import io.causeline.agent.trace.actors.Activation;
 import io.causeline.agent.trace.actors.HandlerEvents;
 import io.causeline.agent.trace.actors.Journals;
 import io.causeline.agent.trace.actors.LateWrites;
-import io.causeline.agent.trace.actors.PersistenceLane;
 import io.causeline.agent.trace.actors.StoreRequests;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.PersistenceLane;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

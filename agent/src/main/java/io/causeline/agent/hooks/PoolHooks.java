@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.JdkTasks;
 import io.causeline.agent.trace.tasks.PoolEnds;
 import io.causeline.agent.trace.tasks.Pools;

@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.services.QueuedValues;
+import io.causeline.agent.kafka.QueuedValues;
 import io.causeline.agent.trace.tasks.Discards;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;

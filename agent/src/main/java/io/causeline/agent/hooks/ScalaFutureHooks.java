@@ -1,10 +1,10 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Callback;
 import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Continuation;
 import io.causeline.agent.trace.tasks.Noted;
 import io.causeline.agent.trace.tasks.Promises;
 import io.causeline.agent.trace.tasks.SetUp;

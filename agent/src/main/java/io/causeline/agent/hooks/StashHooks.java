@@ -1,16 +1,16 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.actors.Activation;
 import io.causeline.agent.trace.actors.StashReads;
 import io.causeline.agent.trace.actors.Stashed;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.actors.Unstashing;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

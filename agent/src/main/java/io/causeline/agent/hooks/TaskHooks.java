@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Parts;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.Argument;

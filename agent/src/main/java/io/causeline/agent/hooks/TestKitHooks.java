@@ -1,7 +1,7 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.actors.DirectCall;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.This;

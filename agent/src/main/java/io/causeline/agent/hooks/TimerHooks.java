@@ -1,11 +1,11 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.actors.Activation;
 import io.causeline.agent.trace.actors.ActorHolder;
-import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.tasks.Firing;
 import io.causeline.agent.trace.tasks.Timers;
 import io.causeline.agent.weave.Advice.Argument;

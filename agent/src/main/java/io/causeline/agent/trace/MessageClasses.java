@@ -223,7 +223,7 @@ public final class MessageClasses {
     return has(message, OTHER_SPELLING);
   }
 
-  static boolean isPillOrKill(Object message) {
+  public static boolean isPillOrKill(Object message) {
     return STOPS.contains(Framework.nameOf(message.getClass()));
   }
 
@@ -256,7 +256,7 @@ public final class MessageClasses {
   }
 
   /** Whether the application declared the message's class, so that a rule could well name it. */
-  static boolean isDeclared(Object message) {
+  public static boolean isDeclared(Object message) {
     return kindOf(message) == Kind.APPLICATION
         && !(message instanceof Throwable)
         && !Framework.isPlatform(message.getClass().getName());

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.Stable;

@@ -8,12 +8,14 @@
  * each thread has a stack of {@code Frames}.
  *
  * <ul>
+ *   <li>{@code core}: frames, and what runs for every message and callback.
  *   <li>{@code actors}: steps, starts, stops, stashes and journals.
  *   <li>{@code tasks}: futures, executors, timers and threads.
- *   <li>{@code streams}: elements in a stream's stages.
  *   <li>{@code remoting}: stamps between the nodes of a cluster.
- *   <li>{@code services}: Kafka, journals' queries and calls.
+ *   <li>{@code services}: what all crossings between services share.
  * </ul>
+ *
+ * <p>Streams, Kafka, HTTP and gRPC each have a package beside this one, with their hooks.
  *
  * <p>All of it runs on the application's threads, inside their calls. It is compiled against no
  * framework ({@code Reflect}). It must not change what the application does, let an error of its

@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.streams.StreamPart;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Parcel;
@@ -7,7 +8,6 @@ import io.causeline.agent.trace.SeldomCarrier;
 import io.causeline.agent.trace.actors.ActorHolder;
 import io.causeline.agent.trace.actors.Stashed;
 import io.causeline.agent.trace.remoting.FrameBuffer;
-import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.tasks.Adapter;
 import io.causeline.agent.trace.tasks.Callback;
 import io.causeline.agent.trace.tasks.Noted;

@@ -2,6 +2,8 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.slice.answer.KeptSlice;
+import io.causeline.engine.slice.link.Linker;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

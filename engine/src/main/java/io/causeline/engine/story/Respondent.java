@@ -5,7 +5,7 @@ import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.VertexWriter;
-import io.causeline.engine.slice.HeldRecords;
+import io.causeline.engine.slice.stored.HeldRecords;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.List;

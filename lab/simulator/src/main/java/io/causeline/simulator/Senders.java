@@ -1,6 +1,6 @@
 package io.causeline.simulator;
 
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

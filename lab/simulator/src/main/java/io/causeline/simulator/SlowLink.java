@@ -2,7 +2,7 @@ package io.causeline.simulator;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,6 +1,6 @@
 package io.causeline.simulator;
 
-import io.causeline.recorder.shipping.PlayedNode;
+import io.causeline.recorder.doubles.PlayedNode;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Slices;

@@ -1,8 +1,8 @@
 package io.causeline.simulator;
 
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.shipping.PlayedNode;
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.doubles.PlayedNode;
+import io.causeline.recorder.shipper.Sender;
 import io.causeline.truth.Truth;
 import io.causeline.truth.TruthClock;
 import io.causeline.wire.Slices;

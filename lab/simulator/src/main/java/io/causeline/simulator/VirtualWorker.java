@@ -1,6 +1,6 @@
 package io.causeline.simulator;
 
-import io.causeline.recorder.MemoryNode;
+import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Slices;
 import io.causeline.workload.FreightTruth;

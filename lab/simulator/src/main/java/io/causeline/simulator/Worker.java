@@ -1,8 +1,8 @@
 package io.causeline.simulator;
 
-import io.causeline.recorder.KillableNode;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.doubles.KillableNode;
 import io.causeline.truth.TruthLog;
 import io.causeline.truth.WitnessedLoss;
 import io.causeline.workload.FreightTruth;

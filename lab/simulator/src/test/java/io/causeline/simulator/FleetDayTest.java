@@ -2,7 +2,7 @@ package io.causeline.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript;
+import io.causeline.recorder.doubles.Transcript;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.wire.CapturePlan;
 import io.causeline.workload.Hardships;

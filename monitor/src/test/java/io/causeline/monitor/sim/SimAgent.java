@@ -3,8 +3,8 @@ package io.causeline.monitor.sim;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 
 import io.causeline.monitor.intake.AgentLink;
-import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.FinishedBatch;

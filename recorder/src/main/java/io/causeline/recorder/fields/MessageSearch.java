@@ -1,7 +1,7 @@
 package io.causeline.recorder.fields;
 
 import io.causeline.recorder.fields.Namesakes.Fit;
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
 import java.lang.ref.WeakReference;

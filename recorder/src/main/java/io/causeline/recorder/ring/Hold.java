@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
+import io.causeline.recorder.Registration;
 import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.jit.DontInline;
-import io.causeline.recorder.shipping.Registration;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.causeline.recorder.ring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causeline.recorder.shipping.MeasuredClock;
+import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;

@@ -1,6 +1,6 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.shipping.Registration;
+import io.causeline.recorder.Registration;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.CapturePlan;

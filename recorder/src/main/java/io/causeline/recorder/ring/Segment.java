@@ -1,7 +1,6 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.shipping.Identity;
-import io.causeline.recorder.shipping.SavedNode;
+import io.causeline.recorder.shipper.spool.SavedNode;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -7,9 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.shipping.RingFolders;
-import io.causeline.recorder.shipping.SavedNode;
-import io.causeline.recorder.shipping.SpoolFile;
+import io.causeline.recorder.shipper.recovery.RingFolders;
+import io.causeline.recorder.shipper.spool.SavedNode;
+import io.causeline.recorder.shipper.spool.SpoolFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;

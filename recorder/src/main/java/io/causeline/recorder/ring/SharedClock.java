@@ -2,7 +2,7 @@ package io.causeline.recorder.ring;
 
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.jit.DontInline;
-import io.causeline.recorder.shipping.MeasuredClock;
+import io.causeline.recorder.shipper.clock.MeasuredClock;
 import java.util.function.LongSupplier;
 
 /**

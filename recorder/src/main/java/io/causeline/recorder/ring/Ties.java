@@ -1,6 +1,5 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.shipping.PeerNews;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Locator;
-import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.RecorderTest;
+import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
 import java.util.List;

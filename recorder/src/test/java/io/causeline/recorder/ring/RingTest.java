@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.RecorderTest;
-import io.causeline.recorder.Transcript;
-import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.doubles.MemoryNode;
+import io.causeline.recorder.doubles.Transcript;
+import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;

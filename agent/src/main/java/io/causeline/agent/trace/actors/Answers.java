@@ -1,7 +1,6 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
@@ -11,6 +10,8 @@ import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;

@@ -1,17 +1,17 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frame.Mode;
-import io.causeline.agent.trace.Frame.Relays;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.TracedActor.Role;
-import io.causeline.agent.trace.streams.ServedConnection;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frame.Mode;
+import io.causeline.agent.trace.core.Frame.Relays;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
@@ -134,7 +134,7 @@ public final class Arrivals {
     }
   }
 
-  static void relay(Frame frame, TracedActor traced, Parcel envelope) {
+  public static void relay(Frame frame, TracedActor traced, Parcel envelope) {
     frame.wrapped = envelope.causelineMessage();
     if (frame.payload == null) {
       frame.payload = MessageClasses.unwrap(frame.wrapped);

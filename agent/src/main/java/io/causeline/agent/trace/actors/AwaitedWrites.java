@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.recorder.JournalState;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WriteOutcome;

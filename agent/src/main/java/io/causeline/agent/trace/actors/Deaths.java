@@ -1,12 +1,13 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import java.util.Objects;
 
 /** In place of the envelope of a message that a test hands straight to an actor. */

@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frame.Mode;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frame.Mode;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Act;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Folds;

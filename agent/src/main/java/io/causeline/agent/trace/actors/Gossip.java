@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frames;
 import java.util.Set;
 
 /** How a mediator or a topic hears that subscribers on other nodes have gone. */

@@ -1,9 +1,9 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 
 /**

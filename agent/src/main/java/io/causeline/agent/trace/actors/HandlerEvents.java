@@ -1,11 +1,14 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.PersistenceLane;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.WriteOutcome;
 import java.util.List;
@@ -117,7 +120,7 @@ public final class HandlerEvents {
     }
   }
 
-  static void note(Frame frame, EventKind event, Object message) {
+  public static void note(Frame frame, EventKind event, Object message) {
     Omissions.note(frame, event, message);
     frame.open();
     Node.recorder().note(frame.context, event, untagged(message));

@@ -1,10 +1,11 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.PersistenceLane;
 import io.causeline.agent.trace.services.Element;
 import io.causeline.recorder.JournalState;
 import io.causeline.wire.Keys;
@@ -50,7 +51,7 @@ public final class JournalPlace {
    * Events and durable state never share a store. Two plugins may, so the marks leave the plugin
    * out, and it only says whose writer a recovery may borrow.
    */
-  JournalPlace(String persistenceId, boolean ofState, long store) {
+  public JournalPlace(String persistenceId, boolean ofState, long store) {
     id = idCode(persistenceId, ofState);
     this.store = store;
   }
@@ -65,7 +66,7 @@ public final class JournalPlace {
   }
 
   /** Takes a journal's or snapshot store's reply. Returns whether it has recovered more by it. */
-  boolean read(Object reply) {
+  public boolean read(Object reply) {
     if (!recovering) {
       return false;
     }
@@ -93,7 +94,7 @@ public final class JournalPlace {
   }
 
   /** Whether a later mark will stand for what it has read so far. None does for a snapshot. */
-  boolean readsOn() {
+  public boolean readsOn() {
     return recovering && !isAtSnapshot;
   }
 
@@ -145,7 +146,7 @@ public final class JournalPlace {
     return awaited != null;
   }
 
-  boolean isRecovering() {
+  public boolean isRecovering() {
     return recovering;
   }
 
@@ -192,7 +193,7 @@ public final class JournalPlace {
   }
 
   /** Records a mark of where it is, unless the journal has nothing of it. */
-  void mark(Frame frame, Mark mark) {
+  public void mark(Frame frame, Mark mark) {
     if (mark == Mark.LEAVING) {
       leaveWrites(frame);
     }

@@ -1,11 +1,13 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
@@ -133,7 +135,7 @@ public final class Journals {
   }
 
   /** Notes that an actor has stopped. */
-  static void end(TracedActor traced) {
+  public static void end(TracedActor traced) {
     if (traced.identity != 0) {
       ENDS.set(slotOfEnd(traced.identity), new End(traced.identity, traced.clock));
       LIVING.remove(traced.identity ^ traced.home(), traced);
@@ -141,14 +143,14 @@ public final class Journals {
   }
 
   /** False if no earlier incarnation of this persistent actor has stopped in this JVM. */
-  static boolean mayHavePredecessor(TracedActor traced) {
+  public static boolean mayHavePredecessor(TracedActor traced) {
     return ENDS.get(slotOfEnd(traced.identity)) != null;
   }
 
   /**
    * Whether an actor of this identity has stopped since this one, which is in its set-up, began.
    */
-  static boolean hasOverlapped(TracedActor traced, long identity) {
+  public static boolean hasOverlapped(TracedActor traced, long identity) {
     End end = ENDS.get(slotOfEnd(identity));
     return end != null && end.identity == identity && end.clock > Stamp.clock(traced.tick);
   }

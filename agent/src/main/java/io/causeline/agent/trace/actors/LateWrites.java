@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
@@ -54,7 +54,7 @@ public final class LateWrites {
   }
 
   /** A typed actor waits for its write before it stops itself, but its supervisor need not. */
-  static void leaveTyped(TracedActor traced) {
+  public static void leaveTyped(TracedActor traced) {
     boolean named = traced.writeBegun && HandlerEvents.isWritingNamed(traced);
     traced.writing = null;
     if (named) {
@@ -66,7 +66,7 @@ public final class LateWrites {
     OpenWrites.end(traced);
   }
 
-  static boolean areAwaited() {
+  public static boolean areAwaited() {
     return !LEFT.isEmpty();
   }
 
@@ -76,7 +76,7 @@ public final class LateWrites {
   }
 
   /** Settles a write that was left, if this message, which nobody waits for, is its outcome. */
-  static void arrive(Object message) {
+  public static void arrive(Object message) {
     if (!areAwaited()) {
       return;
     }

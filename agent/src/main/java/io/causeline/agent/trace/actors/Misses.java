@@ -1,10 +1,10 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frame;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.sharding.Extractors;
 import io.causeline.recorder.Privileged;
 import io.causeline.recorder.jit.DontInline;

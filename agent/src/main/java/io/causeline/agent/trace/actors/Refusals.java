@@ -1,11 +1,11 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Noted;
 import io.causeline.agent.trace.tasks.Promises;

@@ -1,9 +1,9 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

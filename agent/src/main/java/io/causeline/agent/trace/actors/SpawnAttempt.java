@@ -1,9 +1,9 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Act;
 import java.util.List;
 import java.util.Set;

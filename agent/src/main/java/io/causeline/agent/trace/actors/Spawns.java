@@ -1,13 +1,13 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.wire.Stamp;
@@ -59,7 +59,7 @@ public final class Spawns {
   }
 
   /** Records what must come before this actor's start, and returns the spawn's record. */
-  static long beforeStart(Context context, TracedActor traced) {
+  public static long beforeStart(Context context, TracedActor traced) {
     if (traced.isEntity()) {
       if (traced.role == Role.APPLICATION && hasPast(traced)) {
         Node.recorder().waitToStart(context, traced, traced.record, traced.tick);

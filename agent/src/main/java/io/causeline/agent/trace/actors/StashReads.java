@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.recorder.BuiltIn;
 import java.util.ArrayList;

@@ -69,7 +69,7 @@ public final class Systems {
   }
 
   /** Frees the home of an entity whose stop has been recorded. */
-  static void moveOut(TracedActor entity) {
+  public static void moveOut(TracedActor entity) {
     LIVING.remove(codeOf(entity, entity.home()));
   }
 

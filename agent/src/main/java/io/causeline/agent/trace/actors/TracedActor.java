@@ -1,14 +1,14 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.streams.ServedConnection;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.Act;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
@@ -70,7 +70,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   public Role role = Role.UNIDENTIFIED;
 
-  FrameworkRole frameworkRole = FrameworkRole.SILENT;
+  public FrameworkRole frameworkRole = FrameworkRole.SILENT;
 
   /** The class of an actor that is the framework's own. */
   Class<?> frameworkClass = Object.class;
@@ -86,12 +86,12 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   boolean quiet;
 
   /** Whether it is a relay for which nothing is noted as a message arrives. */
-  boolean onlyRelays;
+  public boolean onlyRelays;
 
-  boolean recorded;
-  boolean started;
-  boolean stopped;
-  boolean typed;
+  public boolean recorded;
+  public boolean started;
+  public boolean stopped;
+  public boolean typed;
 
   /** A typed actor's first behavior, for as long as its kind is pending. */
   private @Nullable Object firstBehavior;
@@ -100,22 +100,22 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   private Class<?> defaultType = Object.class;
 
   /** Whether its latest set-up has thrown, so that the next one decides its kind. */
-  boolean setUpFailed;
+  public boolean setUpFailed;
 
   /** Whether a step must wait to be recorded until it is known not to be stashed. */
-  boolean mayStash;
+  public boolean mayStash;
 
   /** Whether it has stashed a message, or made a stash, since it last handled one. */
-  boolean stashedLast;
+  public boolean stashedLast;
 
   /** Null unless it is persistent. */
-  @Nullable JournalPlace journal;
+  public @Nullable JournalPlace journal;
 
   /** The step that began a typed persistent actor's latest write. */
-  @Nullable OwnCarrier write;
+  public @Nullable OwnCarrier write;
 
   /** What it is writing; see {@link HandlerEvents#writing}. */
-  @Nullable Object writing;
+  public @Nullable Object writing;
 
   boolean writingSeveral;
 
@@ -126,10 +126,10 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   @Nullable Ending ending;
 
   /** Null unless it waits for an answer from its journal or snapshot store. */
-  @Nullable StoreRequests storeRequests;
+  public @Nullable StoreRequests storeRequests;
 
   /** The relay that takes this actor's messages, once its behavior is a router or a topic. */
-  @Nullable TracedActor router;
+  public @Nullable TracedActor router;
 
   /** Whether its messages pass an interceptor that makes each a step, whatever comes behind. */
   boolean intercepted;
@@ -210,7 +210,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   }
 
   /** Notes the step that the actor has reached. */
-  void noteReached(long step, long bits) {
+  public void noteReached(long step, long bits) {
     record = step;
     tick = bits;
   }
@@ -232,16 +232,16 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     stashedLast = true;
   }
 
-  void noteHandled() {
+  public void noteHandled() {
     stashedLast = false;
   }
 
-  /** A guess that decides only how the next step is recorded; see {@link Opening}. */
-  boolean isLikelyToStash() {
+  /** A guess that decides only how the next step is recorded; see {@code Opening}. */
+  public boolean isLikelyToStash() {
     return stashedLast || writing != null;
   }
 
-  OwnCarrier placeOfWrite() {
+  public OwnCarrier placeOfWrite() {
     if (write == null) {
       write = new OwnCarrier();
     }
@@ -307,7 +307,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   }
 
   /** Call it before the first record, which the sender may take before the set-up has ended. */
-  void forecast() {
+  public void forecast() {
     Object setUp = firstBehavior == null ? null : Authors.innermost(firstBehavior);
     Set<Class<?>> made = setUp == null ? Set.of() : Forecast.of(setUp, defaultType);
     if (!made.isEmpty()) {
@@ -362,7 +362,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   }
 
   /** Its kind is final once a set-up has succeeded. */
-  void endSetUp() {
+  public void endSetUp() {
     if (isTypePending() && !setUpFailed) {
       firstBehavior = null;
       Node.recorder().retype(this, defaultType);
@@ -370,7 +370,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   }
 
   /** A typed system's guardian is set up only when the system has started. */
-  boolean startsLate() {
+  public boolean startsLate() {
     return typed && name(self).equals("user") && get().equals("/user");
   }
 

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.GoneRecorder;
 import io.causeline.wire.Keys;

@@ -1,10 +1,10 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.recorder.BuiltIn;
@@ -298,7 +298,7 @@ public final class Call {
   }
 
   /** Says that the parts which pass here are the later ones of another. */
-  void becomePartOf(Call whole) {
+  public void becomePartOf(Call whole) {
     callsClock = whole.callsClock;
   }
 

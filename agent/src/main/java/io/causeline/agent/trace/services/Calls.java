@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.core.Frame;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Read;
@@ -13,11 +13,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Records a crossing's write or read as part of whatever a frame is doing. */
-final class Crossings {
+public final class Crossings {
   private Crossings() {}
 
   /** Records a write, and puts its stamp on {@code out}. */
-  static void write(
+  public static void write(
       Frame frame, Transport transport, @Nullable String place, long requestClock, OwnCarrier out) {
     if (frame.isRecorded()) {
       frame.untouchedRequest = false;
@@ -33,7 +33,7 @@ final class Crossings {
   }
 
   /** The same on a strand of its own, which receives a send of {@link BuiltIn#REQUEST}. */
-  static void writeAfter(
+  public static void writeAfter(
       OwnCarrier send,
       Transport transport,
       @Nullable String place,

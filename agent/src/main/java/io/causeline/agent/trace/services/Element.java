@@ -1,13 +1,14 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
+import io.causeline.agent.kafka.KafkaPoll;
+import io.causeline.agent.streams.StreamActor;
+import io.causeline.agent.streams.StreamStage;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.actors.TracedActor;
-import io.causeline.agent.trace.streams.StreamActor;
-import io.causeline.agent.trace.streams.StreamStage;
-import io.causeline.agent.trace.tasks.Continuation;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.Read;
 import io.causeline.wire.JournalAge;
@@ -40,12 +41,12 @@ public final class Element {
   private long laterTurn;
 
   /** The call that has made it, if it is a Kafka record. */
-  @Nullable KafkaPoll poll;
+  public @Nullable KafkaPoll poll;
 
   /** The clock of its first read, or 0 before that. */
   long firstReadAt;
 
-  Element(Read read, long writtenAt, @Nullable Element commit) {
+  public Element(Read read, long writtenAt, @Nullable Element commit) {
     this.read = read;
     this.writtenAt = writtenAt;
     this.commit = commit;
@@ -102,7 +103,7 @@ public final class Element {
     }
   }
 
-  void look() {
+  public void look() {
     Frame frame = Frames.current().top();
     if (!canRead(frame)) {
       return;
@@ -143,7 +144,7 @@ public final class Element {
    *
    * @param isCause whether that is known to cause what the frame goes on to do
    */
-  boolean readIn(Frame frame, boolean isCause) {
+  public boolean readIn(Frame frame, boolean isCause) {
     if (!canRead(frame) || (!isCause && wasReadBy(frame))) {
       return false;
     }
@@ -158,7 +159,7 @@ public final class Element {
   }
 
   /** Records a read in a frame that is about to send or wait, even one of the framework's. */
-  void readInOpen(Frame frame) {
+  public void readInOpen(Frame frame) {
     if (commit != null) {
       commit.recordRead(frame, false);
     }

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.services;
 
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.weave.StandIns;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for the objects of one interface to which a library hands the parts of a response. */
-final class Listeners {
+public final class Listeners {
   private final ClassFacts<StandIns> standIns;
   private final Set<String> callbacks;
 
@@ -19,13 +19,13 @@ final class Listeners {
    * @param type the interface's name
    * @param callbacks its methods that are given a part
    */
-  Listeners(String type, String... callbacks) {
+  public Listeners(String type, String... callbacks) {
     standIns = ClassFacts.from(library -> new StandIns(Loaders.classBeside(library, type)));
     this.callbacks = Set.of(callbacks);
   }
 
   /** An object of the interface, as {@code library} sees it. */
-  Object make(Class<?> library, InvocationHandler handler) {
+  public Object make(Class<?> library, InvocationHandler handler) {
     return standIns.get(library).make(handler);
   }
 
@@ -40,8 +40,8 @@ final class Listeners {
   }
 
   /** Calls the method as one of the call's callbacks. */
-  static @Nullable Object callBack(Call call, Object listener, Method method, Object[] arguments)
-      throws Throwable {
+  public static @Nullable Object callBack(
+      Call call, Object listener, Method method, Object[] arguments) throws Throwable {
     Frame frame = null;
     try {
       frame = call.beginCallback(true);
@@ -60,7 +60,7 @@ final class Listeners {
   }
 
   /** Calls the method, and throws what it throws. */
-  static @Nullable Object forward(Object target, Method method, Object[] arguments)
+  public static @Nullable Object forward(Object target, Method method, Object[] arguments)
       throws Throwable {
     try {
       return method.invoke(target, arguments);

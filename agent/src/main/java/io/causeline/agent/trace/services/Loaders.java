@@ -8,7 +8,7 @@ import io.causeline.agent.trace.Framework;
 public final class Loaders {
   private Loaders() {}
 
-  static Class<?> classBeside(Class<?> other, String name) {
+  public static Class<?> classBeside(Class<?> other, String name) {
     try {
       return Class.forName(name, false, other.getClassLoader());
     } catch (ClassNotFoundException e) {

@@ -10,13 +10,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a library's public methods that take arguments. Each name is used in only one way. */
-final class Methods {
+public final class Methods {
   private static final ClassFacts<Map<String, Method>> KNOWN =
       ClassFacts.from(type -> new ConcurrentHashMap<>());
 
   private Methods() {}
 
-  static Object call(Object target, String name, Object... arguments) {
+  public static Object call(Object target, String name, Object... arguments) {
     return Objects.requireNonNull(callNullable(target, name, arguments), name);
   }
 

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.actors.JournalPlace;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Read;
 import io.causeline.wire.Transport;
 

@@ -19,13 +19,13 @@ public final class StampHeaders {
 
   private StampHeaders() {}
 
-  static @Nullable String ofPekko(Object message) {
+  public static @Nullable String ofPekko(Object message) {
     var header = (Optional<?>) Methods.call(message, "getHeader", HEADER);
     return header.isEmpty() ? null : (String) Reflect.call(header.get(), "value");
   }
 
   /** The same request or response, with this stamp or none. */
-  static Object inPekko(Object message, @Nullable String stamp) {
+  public static Object inPekko(Object message, @Nullable String stamp) {
     Object bare =
         ofPekko(message) == null ? message : Methods.call(message, "removeHeader", HEADER);
     return stamp == null ? bare : Methods.call(bare, "addHeader", rawHeader(message, stamp));
@@ -72,11 +72,11 @@ public final class StampHeaders {
     }
   }
 
-  static @Nullable String ofJdk(Object headers) {
+  public static @Nullable String ofJdk(Object headers) {
     return (String) ((Optional<?>) Methods.call(headers, "firstValue", HEADER)).orElse(null);
   }
 
-  static Object withoutInJdk(Object headers) {
+  public static Object withoutInJdk(Object headers) {
     BiPredicate<String, String> others = (name, value) -> !name.equalsIgnoreCase(HEADER);
     return Methods.call(headers, "of", Reflect.call(headers, "map"), others);
   }

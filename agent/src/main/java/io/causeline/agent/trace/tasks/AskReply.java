@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * part instead. That keeps the message alive only if a rule needs its fields, and only until it has
  * been received.
  */
-final class AskReply {
+public final class AskReply {
   final boolean isPart;
   private @Nullable Object message;
 
@@ -47,7 +47,7 @@ final class AskReply {
     this.isPart = isPart;
   }
 
-  @Nullable Object message() {
+  public @Nullable Object message() {
     return message;
   }
 
@@ -80,7 +80,7 @@ final class AskReply {
   }
 
   /** Lets go of a part's message. The ask's own future may still be read. */
-  void letGo() {
+  public void letGo() {
     message = null;
   }
 

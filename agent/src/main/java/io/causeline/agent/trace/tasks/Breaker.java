@@ -3,11 +3,12 @@ package io.causeline.agent.trace.tasks;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frames;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;

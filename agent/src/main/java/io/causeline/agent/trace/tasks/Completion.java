@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
@@ -21,7 +21,7 @@ public final class Completion {
   final long turn;
 
   /** Null unless the send is an ask's reply. */
-  final @Nullable AskReply reply;
+  public final @Nullable AskReply reply;
 
   /** The thread to name, if the send has no past. */
   public final String thread;
@@ -29,7 +29,7 @@ public final class Completion {
   public final @Nullable Completion also;
 
   /** Whether no send in the list has a past. */
-  final boolean pastless;
+  public final boolean pastless;
 
   /** How many sends the list has. */
   final int count;
@@ -134,24 +134,24 @@ public final class Completion {
   }
 
   /** The ask's reply that this send is, if that is also the future's value. */
-  @Nullable Object value() {
+  public @Nullable Object value() {
     return reply == null || reply.isPart ? null : reply.message();
   }
 
   /** What a callback receives. */
-  Object messageForCallback() {
+  public Object messageForCallback() {
     return Objects.requireNonNullElse(reply == null ? null : reply.receive(), BuiltIn.COMPLETION);
   }
 
   /** What a read receives. A cached future is read again and again, but its reply came once. */
-  Object messageForRead() {
+  public Object messageForRead() {
     boolean first = awaitsReceiver();
     Object message = messageForCallback();
     return first ? message : BuiltIn.COMPLETION;
   }
 
   /** Whether this is an ask's reply that a callback is given, and not only comes after. */
-  boolean isGiven() {
+  public boolean isGiven() {
     return reply != null && reply.isGiven();
   }
 
@@ -159,7 +159,7 @@ public final class Completion {
     return reply != null && !reply.isReceived();
   }
 
-  boolean hasPast() {
+  public boolean hasPast() {
     return !Stamps.hasNoPast(record, tick);
   }
 }

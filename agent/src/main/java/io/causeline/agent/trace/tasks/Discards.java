@@ -1,10 +1,10 @@
 package io.causeline.agent.trace.tasks;
 
 import edu.umd.cs.findbugs.annotations.SuppressFBWarnings;
-import io.causeline.agent.trace.Frames;
+import io.causeline.agent.kafka.QueuedValues;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.services.QueuedValues;
+import io.causeline.agent.trace.core.Frames;
 import java.lang.ref.WeakReference;
 import java.util.AbstractCollection;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;

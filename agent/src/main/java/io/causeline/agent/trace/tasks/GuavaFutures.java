@@ -1,10 +1,11 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Privileged;
 import java.util.ArrayDeque;

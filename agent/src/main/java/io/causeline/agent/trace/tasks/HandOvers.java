@@ -1,17 +1,17 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.streams.StreamActor;
+import io.causeline.agent.streams.StreamStage;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.Activation;
-import io.causeline.agent.trace.streams.StreamActor;
-import io.causeline.agent.trace.streams.StreamStage;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;

@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Privileged;
 import java.lang.invoke.MethodHandles;

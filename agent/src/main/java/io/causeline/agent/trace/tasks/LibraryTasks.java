@@ -16,9 +16,9 @@ import java.util.stream.Stream;
  * Tells an unknown library's wrapper from its loop. A wrapper holds the application's task, and so
  * works for its giver. Any other task of a library's may take its work from anybody.
  */
-final class LibraryTasks {
+public final class LibraryTasks {
   /** Whose work a task does. */
-  enum Work {
+  public enum Work {
     GIVERS,
     /** Perhaps somebody else's. */
     ANYBODYS,
@@ -42,7 +42,7 @@ final class LibraryTasks {
   private LibraryTasks() {}
 
   /** Call it before the task runs: a loop may hold the task that it is running. */
-  static Work workOf(Object task) {
+  public static Work workOf(Object task) {
     return workOf(task, DEPTH_MAX);
   }
 
@@ -68,7 +68,7 @@ final class LibraryTasks {
   }
 
   /** Whether the task is this future, or has held it since it was made. */
-  static boolean wasMadeWith(Object task, Object future) {
+  public static boolean wasMadeWith(Object task, Object future) {
     Object layer = task;
     for (int left = DEPTH_MAX; left > 0 && layer != null && layer != future; left--) {
       Layout layout = LAYOUTS.get(layer.getClass());

@@ -1,6 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.recorder.ActorState;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.core.Frame;
 import org.jspecify.annotations.Nullable;
 
 /** A future or a task, to which the weaver has added room for what the agent knows of it. */

@@ -73,7 +73,7 @@ public final class Outcomes {
     return future instanceof Noted own ? own.causelineOutcome() : getBeside(future);
   }
 
-  static Noted noted(Object future) {
+  public static Noted noted(Object future) {
     return future instanceof Noted own ? own : beside(future);
   }
 

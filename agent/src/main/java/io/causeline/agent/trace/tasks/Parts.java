@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frames;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 

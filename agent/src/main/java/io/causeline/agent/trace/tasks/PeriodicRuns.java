@@ -1,9 +1,9 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +35,11 @@ public final class Promises {
   }
 
   /** The same for any implementation of Scala's {@code Future}; null too if it is incomplete. */
-  static @Nullable Completion completionOf(Object future) {
+  public static @Nullable Completion completionOf(Object future) {
     return future instanceof Noted promise && isComplete(promise) ? completionOf(promise) : null;
   }
 
-  static boolean isPending(Object future) {
+  public static boolean isPending(Object future) {
     return future instanceof Noted && !isComplete(future);
   }
 

@@ -1,11 +1,11 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frame.Mode;
-import io.causeline.agent.trace.Frame.Relays;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frame.Mode;
+import io.causeline.agent.trace.core.Frame.Relays;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.LossCause;

@@ -1,14 +1,15 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frame.Mode;
-import io.causeline.agent.trace.Frame.Relays;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.Lane;
 import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frame.Mode;
+import io.causeline.agent.trace.core.Frame.Relays;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the same past share one, so a chain of callbacks that sends nothing makes no new ones.
  */
 public final class SetUp extends OwnCarrier {
-  final BuiltIn kind;
+  public final BuiltIn kind;
   public final @Nullable ActorState owner;
 
   /** The thread to name, if the send has no past. */
@@ -153,12 +154,12 @@ public final class SetUp extends OwnCarrier {
     return relayed;
   }
 
-  boolean hasPast() {
+  public boolean hasPast() {
     return !Stamps.hasNoPast(record, tick);
   }
 
   /** Sends that name one record, and have none of their own, have the same past and causes. */
-  boolean isLike(Completion send) {
+  public boolean isLike(Completion send) {
     return send.record == record
         && plain
         && send.reply == null
@@ -166,7 +167,7 @@ public final class SetUp extends OwnCarrier {
   }
 
   /** The completion by code that has added nothing to this past. */
-  Completion completion() {
+  public Completion completion() {
     if (completion == null) {
       completion = new Completion(record, tick, turn, null, thread, null);
     }

@@ -1,7 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;

@@ -1,6 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipper.Sender;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Tells whether a second has passed, without reading the clock as each callback begins. */
@@ -24,17 +24,17 @@ public final class Ticks {
     Sender.daemon(Ticks::count, "causeline-ticks").start();
   }
 
-  static int now() {
+  public static int now() {
     return now;
   }
 
   /** A tick from over a second ago. */
-  static int longAgo() {
+  public static int longAgo() {
     return now - BEGUN_AT.length;
   }
 
   /** It counts from the tick's end, so it may say yes a tick late, but never early. */
-  static boolean isOverSecondSince(int tick) {
+  public static boolean isOverSecondSince(int tick) {
     int passed = now - tick;
     return passed > 0
         && (passed >= BEGUN_AT.length / 2

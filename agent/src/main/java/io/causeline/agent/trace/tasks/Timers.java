@@ -1,11 +1,12 @@
 package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.LossCause;
 import java.util.concurrent.ForkJoinPool;

@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Frames;
+import io.causeline.agent.streams.StreamActor;
+import io.causeline.agent.streams.StreamStage;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.Lane;
-import io.causeline.agent.trace.streams.StreamActor;
-import io.causeline.agent.trace.streams.StreamStage;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;

@@ -1,13 +1,12 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.Recorder;
-import io.causeline.recorder.Context;
-import io.causeline.recorder.ActorState;
-import io.causeline.recorder.ShortStep;
-import io.causeline.recorder.shipping.Yielding;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.ShortStep;
 import io.causeline.wire.Stamp;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
@@ -110,7 +109,10 @@ public final class HandOverStress {
 
   @JCStressTest
   @State
-  @Outcome(id = "(tentative|withdrawn), withdrawn", expect = ACCEPTABLE, desc = "In time, or amended")
+  @Outcome(
+      id = "(tentative|withdrawn), withdrawn",
+      expect = ACCEPTABLE,
+      desc = "In time, or amended")
   @Outcome(expect = FORBIDDEN, desc = "The outcome is lost or wrong")
   public static class AStashedCommandIsNone {
     private final Step step = new Step();

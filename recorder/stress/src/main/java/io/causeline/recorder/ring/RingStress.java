@@ -1,9 +1,9 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.ActorState;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
+import io.causeline.recorder.ActorState;
 import io.causeline.wire.Stamp;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
@@ -20,7 +20,10 @@ public final class RingStress {
 
   @JCStressTest
   @State
-  @Outcome(id = {"0", "1"}, expect = ACCEPTABLE, desc = "Not there yet, or whole")
+  @Outcome(
+      id = {"0", "1"},
+      expect = ACCEPTABLE,
+      desc = "Not there yet, or whole")
   @Outcome(expect = FORBIDDEN, desc = "Torn")
   public static class APublishedRecordIsWhole {
     private final SmallRing ring = new SmallRing();
@@ -43,7 +46,10 @@ public final class RingStress {
 
   @JCStressTest
   @State
-  @Outcome(id = {"1, 2", "2, 1"}, expect = ACCEPTABLE, desc = "Either order")
+  @Outcome(
+      id = {"1, 2", "2, 1"},
+      expect = ACCEPTABLE,
+      desc = "Either order")
   @Outcome(expect = FORBIDDEN, desc = "Lost, torn, or ahead of its reading's definition")
   public static class TwoWritersGetASlotEach {
     private final SmallRing ring = new SmallRing();
@@ -68,7 +74,10 @@ public final class RingStress {
 
   @JCStressTest
   @State
-  @Outcome(id = {"1, 0", "1, 5"}, expect = ACCEPTABLE, desc = "Refused, or written after the release")
+  @Outcome(
+      id = {"1, 0", "1, 5"},
+      expect = ACCEPTABLE,
+      desc = "Refused, or written after the release")
   @Outcome(expect = FORBIDDEN, desc = "Written over a record that was still being read")
   public static class AFullRingIsNotOverwritten {
     private final SmallRing ring = new SmallRing();
@@ -98,7 +107,10 @@ public final class RingStress {
 
   @JCStressTest
   @State
-  @Outcome(id = "true", expect = ACCEPTABLE, desc = "Later than every time read before its claim was seen")
+  @Outcome(
+      id = "true",
+      expect = ACCEPTABLE,
+      desc = "Later than every time read before its claim was seen")
   @Outcome(expect = FORBIDDEN, desc = "A watermark would pass the record")
   public static class AnUnseenRecordHasALaterClock {
     private final SmallRing ring = new SmallRing();
@@ -129,7 +141,10 @@ public final class RingStress {
 
   @JCStressTest
   @State
-  @Outcome(id = {"0, 0", "1, 1"}, expect = ACCEPTABLE, desc = "Both name the same first record")
+  @Outcome(
+      id = {"0, 0", "1, 1"},
+      expect = ACCEPTABLE,
+      desc = "Both name the same first record")
   @Outcome(expect = FORBIDDEN, desc = "One actor has become two")
   public static class AnActorHasOneFirstRecord {
     private final SmallRing ring = new SmallRing();

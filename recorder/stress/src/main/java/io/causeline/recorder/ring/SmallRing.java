@@ -1,15 +1,14 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.Recorder;
-import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.Activity;
-import io.causeline.recorder.fields.AppliedPlan;
-import io.causeline.recorder.fields.RoleReader;
-import io.causeline.recorder.RecordWriter;
-import io.causeline.recorder.shipping.Registration;
-import io.causeline.recorder.Recording;
 import io.causeline.recorder.ActorState;
-import io.causeline.recorder.shipping.Yielding;
+import io.causeline.recorder.RecordWriter;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.Recording;
+import io.causeline.recorder.Registration;
+import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.fields.Reading;
+import io.causeline.recorder.fields.RoleReader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
@@ -67,8 +66,7 @@ final class SmallRing {
     activity.latest = Stamp.record(1, mark);
     Payload payload = new Payload();
     reading.pack(actor, null, payload);
-    return ring.write(
-        RecordKind.STEP, activity, actor, reading, payload, mark, mark, clock);
+    return ring.write(RecordKind.STEP, activity, actor, reading, payload, mark, mark, clock);
   }
 
   /** Takes the next record and returns its mark: 0 if there is none, and -1 if it is torn. */

@@ -1,0 +1,2 @@
+/** The hooks on grpc-java, and what they keep. */
+package io.causeline.agent.grpc;

@@ -1,0 +1,23 @@
+package io.causeline.agent.streams;
+
+import org.jspecify.annotations.Nullable;
+
+/** A stage, connection or buffer of a stream, with a field for following its elements. */
+public interface StreamPart {
+  @Nullable Object causelineFollowed();
+
+  void causelineFollowed(@Nullable Object state);
+
+  /** What joins one stage's outlet to another's inlet. */
+  interface Connection extends StreamPart {
+    StreamPart causelineUpstream();
+
+    StreamPart causelineDownstream();
+  }
+
+  /** An inlet or an outlet. */
+  interface Port {
+    /** Its place among its stage's inlets, or among its outlets. */
+    int causelineIndex();
+  }
+}

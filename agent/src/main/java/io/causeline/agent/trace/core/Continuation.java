@@ -1,0 +1,542 @@
+package io.causeline.agent.trace.core;
+
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.actors.Authors;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Frame.Mode;
+import io.causeline.agent.trace.core.Frame.Relays;
+import io.causeline.agent.trace.tasks.AskReply;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Folds;
+import io.causeline.agent.trace.tasks.LibraryTasks;
+import io.causeline.agent.trace.tasks.Outcomes;
+import io.causeline.agent.trace.tasks.Promises;
+import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.agent.trace.tasks.Ticks;
+import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Stamp;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A frame's run of a future's callback, or of the task of a timer or an executor.
+ *
+ * <p>Its strand is recorded only if it sends, waits, takes a reply for the application, or hands on
+ * more of a past than its set-up's. So the framework's own callbacks, of which one ask has several,
+ * leave no record.
+ */
+public final class Continuation {
+  /** In place of a function that the callback passes by, and so is not the application's. */
+  public static final Object NOT_APPLIED = new Object();
+
+  /** How many futures {@link #zipped} has, ahead of their function. */
+  private static final int ZIPPED = 2;
+
+  private final Frame frame;
+
+  /** Null while the frame runs no continuation. */
+  private @Nullable SetUp setUp;
+
+  private @Nullable Completion inputs;
+  private Object @Nullable [] zipped;
+
+  /** A callback's function, and what it was given. */
+  private @Nullable Object function;
+
+  private @Nullable Object argument;
+  private int begunInTick;
+  private boolean open;
+
+  /** Whether the frame's payload is an ask's reply that is among the inputs. */
+  private boolean holdsReply;
+
+  /** See {@link DeferredRecord#incurReply}. */
+  private @Nullable EventKind owed;
+
+  /**
+   * Whether the set-up is all the past that this run has so far. What it sets up or completes then
+   * has the same past, and can take the same stamp in place of a record.
+   */
+  public boolean bare;
+
+  public boolean gaveTask;
+
+  /** A library's task that may be anybody's, until it is in doubt. */
+  private @Nullable Object librarysTask;
+
+  private boolean runsUnseenQueue;
+
+  /** Whether it has handed its input on unchanged, which makes it transport. */
+  private boolean passedOn;
+
+  /** The ends of the application's callbacks that have run inside this one, a library's. */
+  private @Nullable Completion ranInside;
+
+  public Continuation(Frame frame) {
+    this.frame = frame;
+  }
+
+  /** Enters one run of a task. A repeating timer's runs share their set-up. */
+  public static Frame begin(SetUp setUp) {
+    return begin(setUp, null, null, null);
+  }
+
+  /** The same for one that may be a library's. */
+  public static Frame beginTask(SetUp setUp, Object task) {
+    Frame frame = begin(setUp);
+    frame.continuation.noteTask(task);
+    return frame;
+  }
+
+  /** Call it before the task runs. */
+  public void noteTask(Object task) {
+    LibraryTasks.Work work = LibraryTasks.workOf(task);
+    librarysTask = work == LibraryTasks.Work.GIVERS ? null : task;
+    runsUnseenQueue = work == LibraryTasks.Work.QUEUED_UNSEEN;
+  }
+
+  /** Enters the run of a callback, which has received these completions. */
+  public static Frame begin(
+      SetUp setUp,
+      @Nullable Completion received,
+      @Nullable Object function,
+      @Nullable Object argument) {
+    Frame frame = Frames.current().next();
+    Continuation run = frame.continuation;
+    run.setUp = setUp;
+    run.inputs = received;
+    run.function = function;
+    run.argument = argument;
+    run.begunInTick = Ticks.now();
+    run.bare =
+        setUp.plain
+            && setUp.extras == null
+            && (received == null || (received.also == null && setUp.isLike(received)));
+    if (run.bare) {
+      frame.shareSetUp(setUp);
+      return frame.push(Mode.STRAND, Relays.NOTHING);
+    }
+    return run.enter(setUp, received);
+  }
+
+  private Frame enter(SetUp setUp, @Nullable Completion received) {
+    boolean hasPast = setUp.hasPast() || (received != null && !received.pastless);
+    for (Completion input = received; input != null; input = input.also) {
+      if (input.value() != null) {
+        frame.causelineCarry(input.record, input.tick, input.value());
+        holdsReply = true;
+      }
+    }
+    SetUp.Extras extras = setUp.extras;
+    // A failure ends a zip by itself, without the other future.
+    if (extras != null && (argument == null || !MessageClasses.isFailure(argument))) {
+      zipped = extras.zipped();
+    }
+    for (int i = 0; zipped != null && i < ZIPPED; i++) {
+      Completion part = Promises.completionOf(zipped[i]);
+      hasPast |= part != null && !part.pastless;
+    }
+    Mode mode = hasPast ? Mode.STRAND : Mode.THREAD;
+    OwnCarrier relayed = extras == null ? null : extras.relayed();
+    if (relayed != null && frame.payload == null) {
+      frame.causelineCarry(relayed.record, relayed.tick, relayed.payload);
+      boolean addsNothing =
+          !setUp.hasPast()
+              && received != null
+              && received.also == null
+              && received.record == relayed.record
+              && received.tick == relayed.tick;
+      mode = hasPast && !addsNothing ? Mode.STRAND : Mode.FRAMEWORK;
+    }
+    frame.push(mode, frame.payload == null ? Relays.NOTHING : Relays.SAME);
+    if (mode == Mode.STRAND) {
+      takeOrOweReplies();
+    }
+    return frame;
+  }
+
+  private void takeOrOweReplies() {
+    // The application's own function receives the reply now, however long it takes to send.
+    if (function != null && MessageClasses.isApplications(function)) {
+      takeReplies();
+    }
+    // Any other may only pass it on, which is no receive, or may call the application with it.
+    EventKind named = open || function == NOT_APPLIED ? null : earliestNamed();
+    if (named != null) {
+      DeferredRecord.incurReply(named);
+      owed = named;
+    }
+  }
+
+  /** Of what this run may yet record of its replies, the earliest kind that a rule names. */
+  private @Nullable EventKind earliestNamed() {
+    EventKind earliest = earliestNamed(inputs, null);
+    for (int i = 0; zipped != null && i < ZIPPED; i++) {
+      // The other future may be complete by the time that this callback looks at it.
+      earliest =
+          Promises.isPending(zipped[i])
+              ? EventKind.SEND
+              : earliestNamed(Promises.completionOf(zipped[i]), earliest);
+    }
+    return earliest;
+  }
+
+  private @Nullable EventKind earliestNamed(@Nullable Completion sends, @Nullable EventKind soFar) {
+    Recorder recorder = Node.recorder();
+    EventKind earliest = soFar;
+    for (Completion input = sends; input != null; input = input.also) {
+      Object reply = input.reply == null || !input.isGiven() ? null : input.reply.message();
+      // A reply with no past gets its send together with its receive.
+      if (reply != null && !input.hasPast() && recorder.watchesFrameworksSend(reply)) {
+        return EventKind.SEND;
+      } else if (reply != null && earliest == null && recorder.watchesReply(setUp().owner, reply)) {
+        earliest = EventKind.RECEIVE;
+      }
+    }
+    return earliest;
+  }
+
+  private void oweNoReply() {
+    EventKind counted = owed;
+    if (counted != null) {
+      owed = null;
+      DeferredRecord.cancelReply(counted);
+    }
+  }
+
+  /** Leaves the run that {@code frame} stands for. */
+  public static void end(@Nullable Frame frame) {
+    try {
+      if (frame != null && !frame.continuation.bare) {
+        frame.continuation.takeReplies();
+        frame.continuation.letGoOfParts();
+      }
+    } finally {
+      Frame.leave(frame);
+    }
+  }
+
+  /** The same for a future's callback. Code that it has run inside goes on after it. */
+  public static void endCallback(@Nullable Frame frame) {
+    Completion past = null;
+    try {
+      if (frame != null && frame.continuation.ordersCaller()) {
+        past = frame.continuation.pastForCaller();
+      }
+    } finally {
+      end(frame);
+    }
+    if (past != null) {
+      Frames.current().top().continuation.goOnAfter(past);
+    }
+  }
+
+  /**
+   * A thread or a stream may complete everybody's futures for as long as it lives, as an I/O
+   * library's does. So it follows only the callbacks that it has set up itself.
+   */
+  private boolean ordersCaller() {
+    Frame caller = frame.stack.below(frame);
+    return caller.isRecorded()
+        && setUp != null
+        && (caller.mode == Mode.STRAND
+            || caller.continuation.function != null
+            || frame.stack.followsCallback
+            || (caller.traced != null && caller.traced.role == TracedActor.Role.APPLICATION)
+            || (Frames.isThreads(setUp.turn) == (caller.mode == Mode.THREAD)
+                && setUp.turn == caller.turn()));
+  }
+
+  private @Nullable Completion pastForCaller() {
+    if (!callsApplication()) {
+      return ranInside;
+    } else if (zipped != null && !open && !frame.isOnOwnStrand()) {
+      // The callback of the earlier future only keeps its value.
+      return null;
+    }
+    takeReplies();
+    // Only the set-up's own completion names its turn, which spares that turn a record.
+    return bare ? setUp().completion() : frame.pastSoFar();
+  }
+
+  private boolean callsApplication() {
+    return zipped == null ? isApplications() : Authors.isApplication(zipped[ZIPPED]);
+  }
+
+  private void goOnAfter(Completion callback) {
+    if (callsApplication()) {
+      Waits.follow(frame, callback);
+    } else {
+      ranInside = Completion.both(callback, ranInside);
+    }
+  }
+
+  /**
+   * Whether sending the frame's payload passes it on. What the application's own code sends is a
+   * new send, since nobody can tell the reply from a constant that the replier has sent too.
+   *
+   * @param adapted whether the framework sends it, for a function of the application's to adapt
+   */
+  public boolean mayPassOn(boolean adapted) {
+    return !holdsReply || adapted || !isApplications();
+  }
+
+  /** Notes that it passes the payload on, and says whether that has all of this run's inputs. */
+  public boolean passOnPayload() {
+    notePassedOn();
+    return !holdsReply || (!open && Objects.requireNonNull(inputs).also == null);
+  }
+
+  /** Whether this is a library's callback, and has only returned the future that it follows. */
+  public boolean returnsInput(@Nullable Completion returned) {
+    boolean same =
+        returned != null
+            && returned == inputs
+            && !open
+            && !frame.isOnOwnStrand()
+            && function != null
+            && (!MessageClasses.isApplications(function) || isScalas());
+    if (same) {
+      notePassedOn();
+    }
+    return same;
+  }
+
+  public SetUp setUp() {
+    return Objects.requireNonNull(setUp);
+  }
+
+  /** The message of the timer that is firing, if one is and has a message. */
+  public @Nullable Object timerMessage() {
+    return setUp == null || setUp.extras == null ? null : setUp.extras.timerMessage();
+  }
+
+  /** Whether a continuation is running, and has neither sent, waited nor given a task. */
+  public boolean isIdle() {
+    return setUp != null && !open && !gaveTask;
+  }
+
+  /** Notes that it sends a message or hands work on. A library's loop may do that for anybody. */
+  public void beforeHandingOn() {
+    if (librarysTask != null) {
+      librarysTask = null;
+      beganIn(Ticks.longAgo());
+      if (runsUnseenQueue) {
+        Waits.receive(frame, BuiltIn.COMPLETION, Stamp.NONE, 0, "", false);
+      }
+    }
+  }
+
+  /** The same for completing a future, unless that came with the task from its giver. */
+  public void beforeCompleting(Object future) {
+    Object task = librarysTask;
+    if (task != null && !isMadeByGiver(future) && !LibraryTasks.wasMadeWith(task, future)) {
+      beforeHandingOn();
+    }
+  }
+
+  private boolean isMadeByGiver(Object future) {
+    long giver = setUp().turn;
+    return giver != 0 && Outcomes.noted(future).causelineMaker() == giver;
+  }
+
+  /** Says that the run began earlier than its frame did. */
+  public void beganIn(int tick) {
+    begunInTick = tick;
+  }
+
+  /** Whether this is the framework's own work on a message that a relay had in hand. */
+  public boolean servesRelayed() {
+    return setUp != null && setUp.extras != null && setUp.extras.relayed() != null;
+  }
+
+  /** Such a run may be a loop that polls the outside. */
+  public boolean hasRunLong() {
+    return Ticks.isOverSecondSince(begunInTick);
+  }
+
+  /** Whether this is a task, whose set-up came too early to bring it anything of this time. */
+  public boolean isTaskSetUpBefore(long clock) {
+    return setUp != null && inputs == null && Stamp.clock(setUp.tick) < clock;
+  }
+
+  /** Whether this run comes after a send already, and is caused by it. */
+  public boolean follows(Completion send) {
+    for (Completion input = inputs; input != null; input = input.also) {
+      if (input.record == send.record && input.tick == send.tick) {
+        return true;
+      }
+    }
+    return setUp != null && setUp.isLike(send);
+  }
+
+  /** Whether this run's own sends come after this one send, and are caused by its causes. */
+  public boolean isSetUpAfter(Completion send) {
+    return setUp != null && (open || bare) && setUp.isLike(send);
+  }
+
+  /** The set-up and the inputs, while they are all of this run's past. */
+  public @Nullable Completion pastUnlessOpen() {
+    return open ? null : Completion.both(setUp().completion(), inputs);
+  }
+
+  /** Records the strand's beginning, unless that is done. */
+  public void open() {
+    if (open) {
+      return;
+    }
+    open = true;
+    bare = false;
+    frame.saveContext();
+    Recorder recorder = Node.recorder();
+    Context context = frame.context;
+    SetUp from = setUp();
+    if (from.hasPast()) {
+      recorder.strand(context, from.owner, from.kind, from.record, from.tick);
+    } else {
+      recorder.root(context, from.thread, from.kind);
+      recorder.strand(context, from.owner, from.kind, context.stampId(), context.stampBits());
+    }
+    if (zipped == null) {
+      join(inputs);
+    } else {
+      for (int i = 0; i < ZIPPED; i++) {
+        join(Promises.completionOf(zipped[i]));
+      }
+    }
+    oweNoReply();
+  }
+
+  /** The completion to hand on, if this run only moves a result from one future to the next. */
+  public @Nullable Completion passOn(@Nullable Object result) {
+    Completion input = inputs;
+    if (input == null || open || frame.isOnOwnStrand() || zipped != null) {
+      return null;
+    } else if (passedOn) {
+      // The reply has gone its way. What waits for this run follows it, but does not receive it.
+      return new Completion(input.record, input.tick, 0, null, input.thread, input.also);
+    } else if ((!frame.hasPast() || isRelayed(input))
+        && input.reply == null
+        && input.also == null) {
+      return input;
+    } else if (MessageClasses.valueOf(argument) == MessageClasses.valueOf(result)
+        && !isApplications()) {
+      notePassedOn();
+      SetUp from = setUp();
+      // Others may wait for a promise, who do not come after whoever handed it a future.
+      return from.extras != null && from.extras.completes() && from.hasPast()
+          ? Folds.shorten(Completion.both(from.completion(), input), from.owner)
+          : input;
+    }
+    // Scala's own callback has thrown the value away, as that of `failed` does.
+    if (result != null && MessageClasses.isFailure(result) && isScalas()) {
+      notePassedOn();
+    }
+    return null;
+  }
+
+  /** Whether the framework works on a relayed message, whose stamp the input has already. */
+  private boolean isRelayed(Completion input) {
+    return frame.isFrameworks() && input.record == frame.record && input.tick == frame.tick;
+  }
+
+  /** It will not receive the future's value now, but may still receive what that waited for. */
+  private void notePassedOn() {
+    passedOn = true;
+    if (holdsReply && zipped == null && Objects.requireNonNull(inputs).also == null) {
+      oweNoReply();
+    }
+  }
+
+  public void clear() {
+    if (setUp != null) {
+      setUp = null;
+      inputs = null;
+      zipped = null;
+      function = null;
+      argument = null;
+      open = false;
+      holdsReply = false;
+      bare = false;
+      ranInside = null;
+      librarysTask = null;
+      oweNoReply();
+    }
+    passedOn = false;
+    gaveTask = false;
+  }
+
+  private boolean isScalas() {
+    return function != null
+        && Framework.isPlatform(function.getClass().getName())
+        && !isApplications();
+  }
+
+  /** True also for a task, and where no continuation is running. */
+  public boolean isApplications() {
+    return function == null || Authors.isApplication(function);
+  }
+
+  /** An application's callback receives a reply even if it does nothing with it. */
+  private void takeReplies() {
+    if (open || passedOn || zipped != null || frame.mode != Mode.STRAND) {
+      return;
+    }
+    for (Completion input = inputs; input != null; input = input.also) {
+      if (input.reply != null
+          && input.reply.message() != null
+          && input.isGiven()
+          && isApplications()) {
+        open();
+        return;
+      }
+    }
+  }
+
+  /** An {@code allOf} that has had a callback keeps only replies whose receive a rule names. */
+  private void letGoOfParts() {
+    for (Completion input = passedOn ? null : inputs; input != null; input = input.also) {
+      AskReply part = input.isGiven() ? null : input.reply;
+      Object message = part == null ? null : part.message();
+      if (part != null
+          && message != null
+          && !Node.recorder().watchesReply(setUp().owner, message)) {
+        part.letGo();
+      }
+    }
+  }
+
+  /** A stream's operator may set several callbacks on one future, but it reads the result once. */
+  private boolean isOperators() {
+    return setUp().owner instanceof TracedActor traced
+        && traced.role == TracedActor.Role.OPAQUE
+        && !isApplications();
+  }
+
+  private void join(@Nullable Completion completions) {
+    Recorder recorder = Node.recorder();
+    Context context = frame.context;
+    for (Completion input = completions; input != null; input = input.also) {
+      // Whoever it passes the reply on to receives that.
+      Object message =
+          passedOn && input.value() != null
+              ? BuiltIn.COMPLETION
+              : isOperators()
+                  ? input.messageForRead()
+                  : input.isGiven() ? input.messageForCallback() : BuiltIn.COMPLETION;
+      if (!input.hasPast()) {
+        recorder.root(context, input.thread, message);
+        recorder.join(context, message, context.stampId(), context.stampBits());
+      } else if (!setUp().isLike(input)) {
+        recorder.join(context, message, input.record, input.tick);
+      }
+    }
+  }
+}

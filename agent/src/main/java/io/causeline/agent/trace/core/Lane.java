@@ -1,0 +1,583 @@
+package io.causeline.agent.trace.core;
+
+import static java.util.Objects.requireNonNull;
+
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.MessageClasses.Kind;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.ActorHolder;
+import io.causeline.agent.trace.actors.Arrivals;
+import io.causeline.agent.trace.actors.FrameworkRole;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Frame.Mode;
+import io.causeline.agent.trace.core.Frame.Relays;
+import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Privileged;
+import io.causeline.recorder.ShortStep;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.ring.Hold;
+import io.causeline.wire.Stamp;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The short path. A few fields stand for a thread's commonest frames: an actor's step or a relay,
+ * and one message's transport.
+ *
+ * <p>Only the hooks that call this class know of it. {@link Frames#current} first {@linkplain
+ * #buildFrames builds} the real frames, and those then go on to their end. So every case that is
+ * not handled here takes the general path. See journal/decisions/short-path-in-the-agent.md.
+ */
+public abstract class Lane extends ShortStep {
+  /** For tests: 0 takes the general path always, and 70 leaves the lane at 30% of the hooks. */
+  private static final int PERCENT =
+      Privileged.get(() -> Integer.getInteger("causeline.test.lane-percent", 100));
+
+  // The bits of the state. It has at most one beside TRANSPORT or ORIGINATES.
+  private static final int TRANSPORT = 1;
+  private static final int RELAY = 2;
+  static final int STEP = 4;
+
+  /** A step whose message persistence has yet to hand to the handler. */
+  static final int COMMAND = 8;
+
+  /** A persistent actor has a journal's reply, which is no step. */
+  static final int REPLY = 16;
+
+  /** With that reply it has come back to the step that began the write. No record says so yet. */
+  static final int BACK_AT_WRITE = 32;
+
+  /** A record does. */
+  private static final int AFTER_WRITE = 64;
+
+  /** A relay does work of its own, as a shard does when it looks for an entity. */
+  private static final int ORIGINATES = 128;
+
+  private static final int IN_STEP = STEP | COMMAND;
+  private static final int IN_ACTOR = IN_STEP | REPLY | BACK_AT_WRITE | AFTER_WRITE;
+
+  public final Context context = new Context();
+
+  /** How many real frames there are. It is 0 unless the state is. */
+  public int depth;
+
+  /** Which frames this stands for. */
+  public int state;
+
+  // The step's or the relay's.
+  private @Nullable TracedActor traced;
+  private @Nullable Parcel envelope;
+
+  /** Whether any of the next three is set, which few steps need. */
+  private boolean hasExtras;
+
+  /** What an adapter has made of the step's message. */
+  private @Nullable Object adapted;
+
+  // As in a Frame.
+  private @Nullable Object timerMessage;
+  private long turn;
+
+  // The transport's.
+  private long record;
+  private long tick;
+
+  /** The message that is on its way out, in its wrapper. Null for one that has come in. */
+  private @Nullable Object outgoing;
+
+  private @Nullable Object outgoingPayload;
+
+  /** The frame that has this place on the stack, or would have. */
+  public abstract Frame frameAt(int place);
+
+  public abstract long newTurn(boolean threads);
+
+  /** Enters an actor to handle an envelope. {@link #leaveActor} ends that. */
+  @DontInline
+  public static Frame receive(ActorHolder actorCell, Parcel in) {
+    Lane lane = forHook();
+    TracedActor traced = (TracedActor) requireNonNull(actorCell.causelineHeld());
+    if (lane.isFree() && traced.onlyRelays && in.causelinePayload() != null) {
+      return lane.enter(RELAY, traced, in);
+    }
+    return lane.receiveStep(actorCell, traced, in);
+  }
+
+  @DontInline
+  private Frame receiveStep(ActorHolder actorCell, TracedActor actor, Parcel in) {
+    if (isFree()
+        && actor.recorded
+        && actor.started
+        && actor.router == null
+        && !actor.isTypePending()) {
+      int as = steps(actor, in.causelineMessage(), in) ? STEP : stateForOther(actor, in);
+      if (as != 0) {
+        return enter(as, actor, in);
+      }
+    }
+    return Arrivals.receive(actorCell, in);
+  }
+
+  @ForceInline
+  private boolean steps(TracedActor actor, Object message, Parcel in) {
+    boolean held = Opening.isAlwaysHeld(actor) || (actor.mayStash && isHeldByRule(actor, message));
+    if ((!held && actor.mayStash)
+        || !beginStep(
+            Node.recorder(), actor, message, in.causelineRecord(), in.causelineTick(), held)) {
+      return false;
+    }
+    if (!held) {
+      actor.noteReached(stepId(), stepBits());
+    }
+    return true;
+  }
+
+  @DontInline
+  private boolean isHeldByRule(TracedActor actor, Object message) {
+    return isOrdinary(message) && Opening.isHeld(actor, message);
+  }
+
+  /** Begins on a message of the framework's, and returns the state for it, or else 0. */
+  @DontInline
+  private int stateForOther(TracedActor actor, Parcel in) {
+    Object message = in.causelineMessage();
+    Object payload = in.causelinePayload();
+    if (payload == null) {
+      return 0;
+    } else if (Stamps.hasNoPast(in.causelineRecord(), in.causelineTick())) {
+      return PersistenceLane.isPlainReply(actor, message) ? REPLY : 0;
+    }
+    boolean adapts =
+        MessageClasses.kindOf(message) == Kind.ADAPTER && !Node.recorder().mayWatchOmitted(message);
+    return adapts && steps(actor, payload, in) ? STEP : 0;
+  }
+
+  @Override
+  public final boolean isOrdinary(Object message) {
+    return MessageClasses.isApplications(message);
+  }
+
+  @ForceInline
+  private Frame enter(int as, TracedActor actor, Parcel in) {
+    traced = actor;
+    envelope = in;
+    state = as;
+    return frameAt(1);
+  }
+
+  @DontInline
+  public static void leaveActor(Frame frame) {
+    Lane lane = forHook();
+    if (lane.settles()) {
+      lane.clear();
+    } else {
+      Frame.leave(frame);
+    }
+  }
+
+  /** The actor that is running, whether the application's or the framework's. */
+  @DontInline
+  public static @Nullable TracedActor runningTraced() {
+    Lane lane = forHook();
+    return lane.state == 0
+        ? lane.frameAt(lane.depth).traced
+        : (lane.state & TRANSPORT) == 0 ? lane.traced : null;
+  }
+
+  /** The same if it is the application's; otherwise null. */
+  @DontInline
+  public static @Nullable TracedActor runningActor() {
+    Lane lane = forHook();
+    if (lane.state != 0) {
+      return (lane.state & ~IN_ACTOR) == 0 ? lane.traced : null;
+    }
+    Frame top = lane.frameAt(lane.depth);
+    return top.mode == Mode.ACTOR ? top.traced : null;
+  }
+
+  /** As {@link Activation#deliver}, if an application actor is running. */
+  @DontInline
+  public static void deliver(Object message) {
+    Lane lane = forHook();
+    if (lane.state == 0 || (lane.isInStep() && message != lane.delivered())) {
+      lane.deliverOther(message);
+    }
+  }
+
+  @DontInline
+  private void deliverOther(Object message) {
+    if (state == STEP && MessageClasses.isApplications(message)) {
+      adapted = message;
+      hasExtras = true;
+      return;
+    }
+    Activation activation = Frames.current().top().activation();
+    if (activation != null) {
+      activation.deliver(message);
+    }
+  }
+
+  /** As {@link Activation#interpret}, if an application actor is running. */
+  @DontInline
+  public static void interpret(Object message) {
+    Lane lane = forHook();
+    if (lane.state == 0 || (lane.isInStep() && message != lane.delivered())) {
+      lane.interpretOther(message);
+    }
+  }
+
+  @DontInline
+  private void interpretOther(Object message) {
+    if (state == 0 || MessageClasses.applicationsIn(message) != delivered()) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.interpret(message);
+      }
+    }
+  }
+
+  @ForceInline
+  private boolean isInStep() {
+    return state == STEP || state == COMMAND;
+  }
+
+  @ForceInline
+  private Object delivered() {
+    return adapted != null ? adapted : requireNonNull(envelope).causelineMessage();
+  }
+
+  @ForceInline
+  final TracedActor actor() {
+    return requireNonNull(traced);
+  }
+
+  /** As {@link Frame#turn}, of whatever the thread is doing. */
+  @DontInline
+  public static long currentTurn() {
+    Lane lane = forHook();
+    return lane.state == STEP ? lane.turn() : Frames.current().top().turn();
+  }
+
+  private long turn() {
+    if (turn == 0) {
+      turn = newTurn(false);
+      hasExtras = true;
+    }
+    return turn;
+  }
+
+  /** Notes the message of the timer that is being started, or with null that this is over. */
+  @DontInline
+  public static void startingTimer(@Nullable Object message) {
+    Lane lane = forHook();
+    if (lane.state == STEP) {
+      lane.timerMessage = message;
+      lane.hasExtras = true;
+    } else {
+      Frames.current().top().timerMessage = message;
+    }
+  }
+
+  /**
+   * Sets up a callback, a timer or a task. If it returns null, the caller must do so in a frame.
+   */
+  @ForceInline
+  public static @Nullable SetUp setUp(BuiltIn kind) {
+    Lane lane = forHook();
+    return lane.state == 0 ? null : lane.setUpInActor(kind);
+  }
+
+  @DontInline
+  private @Nullable SetUp setUpInActor(BuiltIn kind) {
+    return sendsBuiltIn(kind)
+        ? new SetUp(kind, sentId(), sentBits(), turn(), actor(), timerMessage)
+        : null;
+  }
+
+  /** As {@link Activation#settle}, if an application actor is running. */
+  @DontInline
+  public static void settle() {
+    Lane lane = forHook();
+    Activation activation = lane.settles() ? null : lane.frameAt(lane.depth).activation();
+    if (activation != null) {
+      activation.settle();
+    }
+  }
+
+  /** Confirms the step in hand, if there is one. If it returns false, there are real frames. */
+  @ForceInline
+  private boolean settles() {
+    return state != 0 && (!isInStep() || !isTentative() || confirms());
+  }
+
+  /** Whether the lane has an actor that can send now. It records what must come before that. */
+  @ForceInline
+  final boolean opens() {
+    return state == STEP ? settles() : opensBetweenSteps();
+  }
+
+  @DontInline
+  private boolean opensBetweenSteps() {
+    if (state == BACK_AT_WRITE) {
+      OwnCarrier write = requireNonNull(actor().write);
+      if (beginAside(Node.recorder(), actor(), BuiltIn.PERSISTED, write.record, write.tick)) {
+        state = AFTER_WRITE;
+      }
+    }
+    return state == AFTER_WRITE;
+  }
+
+  @DontInline
+  private boolean confirms() {
+    if (state == COMMAND || !confirmStep()) {
+      buildFrames();
+      return false;
+    }
+    actor().noteHandled();
+    actor().noteReached(stepId(), stepBits());
+    return true;
+  }
+
+  /** Stamps an envelope on its way to a mailbox, unless it has a stamp. */
+  @DontInline
+  public static void stamp(Parcel out) {
+    if (out.causelinePayload() != null || !Stamps.isBlank(out)) {
+      return;
+    }
+    Lane lane = forHook();
+    Object sent = lane.send(out.causelineMessage());
+    if (sent != null) {
+      out.causelineCarry(lane.record, lane.tick, sent);
+    } else {
+      stampInFrame(out);
+    }
+  }
+
+  @DontInline
+  private static void stampInFrame(Parcel out) {
+    Frames.current().top().send(out.causelineMessage(), out);
+  }
+
+  /**
+   * Sends a message, leaves its stamp in {@link #record} and {@link #tick}, and returns its
+   * payload. If it returns null, it has done nothing.
+   */
+  @ForceInline
+  private @Nullable Object send(Object message) {
+    if (state == RELAY) {
+      Parcel in = requireNonNull(envelope);
+      Object payload = in.causelinePayload();
+      record = in.causelineRecord();
+      tick = in.causelineTick();
+      return message == in.causelineMessage() || MessageClasses.applicationsIn(message) == payload
+          ? payload
+          : relayFrameworks(message, payload);
+    } else if (state == TRANSPORT) {
+      return MessageClasses.applicationsIn(message);
+    }
+    return state == 0 || (state & ~IN_ACTOR) != 0 ? null : sendInActor(message);
+  }
+
+  @DontInline
+  private @Nullable Object relayFrameworks(Object message, @Nullable Object inHand) {
+    if (!MessageClasses.isBareFrameworks(message)) {
+      return null;
+    } else if (message != inHand) {
+      if (actor().frameworkRole != FrameworkRole.SILENT || actor().role == TracedActor.Role.SHARD) {
+        return null;
+      }
+      record = Stamp.NONE;
+      tick = Stamps.NO_PAST;
+    }
+    return message;
+  }
+
+  @DontInline
+  private @Nullable Object sendInActor(Object message) {
+    TracedActor actor = actor();
+    Object payload = MessageClasses.outOfPlainWrapper(message);
+    if (payload != message && mayNameLayers(message, payload)) {
+      return null;
+    } else if (MessageClasses.isApplications(payload)) {
+      Object way = wayToSend(actor, payload);
+      if (way == null || !opens() || !send(Node.recorder(), actor, payload, way)) {
+        return null;
+      }
+    } else if (!sendsOwnTraffic(payload)) {
+      return null;
+    }
+    record = sentId();
+    tick = sentBits();
+    return payload;
+  }
+
+  @DontInline
+  private boolean sendsOwnTraffic(Object message) {
+    return MessageClasses.isBareFrameworks(message)
+        && MessageClasses.asRecorded(message) instanceof BuiltIn request
+        && sendsBuiltIn(request);
+  }
+
+  @DontInline
+  private boolean sendsBuiltIn(BuiltIn message) {
+    Object way = opens() ? wayToSendBuiltIn(actor()) : null;
+    return way != null && send(Node.recorder(), actor(), message, way);
+  }
+
+  @DontInline
+  private static boolean mayNameLayers(Object wrapper, Object content) {
+    return Node.recorder().mayWatchOmitted(wrapper)
+        || (!MessageClasses.isApplications(content) && Node.recorder().mayWatchOmitted(content));
+  }
+
+  /** Sends a message to another node or an event stream, and starts on its transport. */
+  @DontInline
+  public static Frame sendAway(Object message) {
+    Lane lane = forHook();
+    Object sent = lane.state == TRANSPORT ? null : lane.send(message);
+    if (sent == null) {
+      return Frame.sendAndRelay(message);
+    }
+    lane.outgoing = message;
+    lane.outgoingPayload = sent;
+    lane.state |= TRANSPORT;
+    return lane.frameAt(2);
+  }
+
+  /** Stamps one of Artery's envelopes. They are pooled, so none may keep the message alive. */
+  @DontInline
+  public static void stampOutbound(Parcel out) {
+    Lane lane = forHook();
+    if (lane.outgoing != null && lane.outgoing == out.causelineMessage()) {
+      out.causelineCarry(lane.record, lane.tick, null);
+    } else {
+      out.causelineCarry(Stamp.NONE, 0, null);
+      stampInFrame(out);
+      out.causelineCarry(out.causelineRecord(), out.causelineTick(), null);
+    }
+  }
+
+  /** Starts on the transport of a message that has come from another node. */
+  @ForceInline
+  public static Frame arrive(Parcel in) {
+    Lane lane = forHook();
+    if (!lane.isFree() || in.causelinePayload() != null) {
+      return Frame.relay(in);
+    }
+    lane.record = in.causelineRecord();
+    lane.tick = in.causelineTick();
+    lane.state = TRANSPORT;
+    return lane.frameAt(1);
+  }
+
+  /** As {@link Frame#originateInActor}. */
+  @DontInline
+  public static Frame originateInActor() {
+    Lane lane = forHook();
+    if (lane.state != RELAY) {
+      return Frame.originateInActor();
+    }
+    lane.state |= ORIGINATES;
+    return lane.frameAt(2);
+  }
+
+  /** Ends what {@link #sendAway}, {@link #arrive} or {@link #originateInActor} began. */
+  @DontInline
+  public static void leaveTransport(@Nullable Frame frame) {
+    Lane lane = forHook();
+    if (lane.state == 0 || frame == null) {
+      Frame.leave(frame);
+    } else {
+      lane.state &= ~(TRANSPORT | ORIGINATES);
+      lane.forgetOutgoing();
+    }
+  }
+
+  /** Replaces the lane by the frames that it stands for. After an error it can begin again. */
+  @DontInline
+  public final void buildFrames() {
+    depth = 0;
+    if ((state & ~TRANSPORT) != 0) {
+      Parcel in = requireNonNull(envelope);
+      Frame frame = frameAt(1);
+      frame.traced = traced;
+      frame.causelineCarry(in.causelineRecord(), in.causelineTick(), in.causelinePayload());
+      if ((state & RELAY) != 0) {
+        Arrivals.relay(frame, actor(), in);
+      } else {
+        buildActorsFrame(frame, in.causelineMessage());
+      }
+    }
+    if ((state & TRANSPORT) != 0) {
+      Frame frame = frameAt(depth + 1);
+      frame.causelineCarry(record, tick, outgoingPayload);
+      frame.wrapped = outgoing;
+      frame.push(Mode.FRAMEWORK, Relays.ANY);
+    } else if ((state & ORIGINATES) != 0) {
+      frameAt(2).push(Mode.FRAMEWORK, Relays.NOTHING).traced = traced;
+    }
+    clear();
+  }
+
+  private void buildActorsFrame(Frame frame, Object message) {
+    Activation activation = frame.activation;
+    frame.swapTurn(turn);
+    frame.timerMessage = timerMessage;
+    if ((state & (REPLY | BACK_AT_WRITE)) != 0) {
+      giveUp();
+      frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+      activation.enterForMessage();
+      if ((state & BACK_AT_WRITE) != 0) {
+        activation.returnToWrite();
+      }
+      return;
+    }
+    Hold hold = null;
+    if ((state & IN_STEP) != 0) {
+      frame.payload = isOrdinary(message) ? message : frame.payload;
+      hold = activation.adoptStep(delivered(), isTentative(), (state & COMMAND) != 0);
+    }
+    handOver(context, actor(), hold);
+    frame.push(Mode.ACTOR, Relays.NOTHING).adoptContext();
+  }
+
+  @ForceInline
+  private void clear() {
+    state = 0;
+    traced = null;
+    envelope = null;
+    if (hasExtras) {
+      hasExtras = false;
+      adapted = null;
+      timerMessage = null;
+      turn = 0;
+    }
+    forgetOutgoing();
+  }
+
+  @ForceInline
+  private void forgetOutgoing() {
+    if (outgoing != null) {
+      outgoing = null;
+      outgoingPayload = null;
+    }
+  }
+
+  @ForceInline
+  private boolean isFree() {
+    return (state | depth) == 0 && PERCENT > 0;
+  }
+
+  @ForceInline
+  static Frames forHook() {
+    return PERCENT == 100 || ThreadLocalRandom.current().nextInt(100) < PERCENT
+        ? Frames.withLane()
+        : Frames.current();
+  }
+}

@@ -1,0 +1,51 @@
+package io.causeline.agent.trace.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.LaneTest.Actor;
+import io.causeline.agent.trace.core.LaneTest.Envelope;
+import io.causeline.agent.trace.core.LaneTest.Load;
+import io.causeline.recorder.doubles.MemoryNode;
+import io.causeline.recorder.doubles.Transcript;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.CapturePlan.Capture;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OpeningTest {
+  @Test
+  void theFrameworksSendIsWrittenThoughTheStepIsStillOwed() {
+    var named = List.of(new Capture(EventKind.SEND, null, "Load", List.of()));
+    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), named);
+    Transcript shipped = new Transcript();
+    MemoryNode node = new MemoryNode(1, plan, shipped::add);
+    Node.use(node.recorder());
+    Actor stasher = new Actor("stasher");
+    Frame spawning = Frame.originate();
+    TracedActor traced = new TracedActor(stasher, spawning);
+    Frame.leave(spawning);
+    traced.identify(OpeningTest.class);
+    traced.noteStash();
+    stasher.causelineHold(traced);
+    Envelope letter = new Envelope(new Load(1));
+    letter.causelineCarry(Stamp.NONE, Stamps.NO_PAST, letter.causelineMessage());
+
+    Frame handling = Lane.receive(stasher, letter);
+    try {
+      node.kill();
+      node.finishKilled();
+      assertThat(shipped.entries())
+          .filteredOn(entry -> entry.message().equals("Load"))
+          .map(Transcript.Entry::kind)
+          .containsExactly(RecordKind.ROOT);
+    } finally {
+      Lane.leaveActor(handling);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.causeline.engine.slice.link;
+
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Renumbering;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What linking a slice gives.
+ *
+ * @param forArchives null if no rule needs old slices
+ * @param outline an {@link Outline} and its {@link Renumbering}, as {@link Messages.Part#CELLS} has
+ *     them
+ * @param edges by partition
+ * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
+ * @param lacking the nodes of which a piece was missing, or could not be read
+ */
+public record Linked(
+    Records records,
+    RecordIndex index,
+    @Nullable Unstored forArchives,
+    byte[] outline,
+    SliceCells cells,
+    long[][] edges,
+    OpenWitnesses open,
+    ClockFalls falls,
+    Long2LongMap keysOfUnreceived,
+    IntList lacking,
+    long messages) {
+
+  public long cellBytes() {
+    return outline.length
+        + falls.heapBytes()
+        + (cells.words.length
+                + open.cells.words.length
+                + Stream.of(edges).mapToLong(words -> words.length).sum())
+            * Long.BYTES;
+  }
+}

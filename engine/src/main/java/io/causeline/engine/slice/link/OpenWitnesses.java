@@ -1,0 +1,223 @@
+package io.causeline.engine.slice.link;
+
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The witnesses of one slice that depend on earlier slices: walks that left it, and receives whose
+ * sends it lacks. It writes the request to an earlier slice's owner, and takes in the reply.
+ */
+public final class OpenWitnesses {
+  /** How many earlier slices are asked to go on with an ordinary walk. */
+  public static final int SLICES_BACK_MAX = 6;
+
+  /** A walk's key, its parent, its flags with its room for senders, and its last actor. */
+  private static final int WALK_WORDS = 4;
+
+  private static final int RECEIVE_WORDS = 3;
+  private static final int ROOM_MASK = Cell.SENDERS_MAX;
+  private static final long UNFINISHED = ROOM_MASK + 1;
+
+  private final LongArrayList walks;
+
+  /** For each walk: its cell's place among the {@link #cells}. */
+  private final LongArrayList places;
+
+  /** The records that receives name. One is negated if the event that began its step is meant. */
+  private final LongArrayList sends;
+
+  /** For each of those sends: the receive's record and actor, and the key that it serves, or 0. */
+  private final LongArrayList receives;
+
+  /** By partition: a key, its send, and the receive's record and actor, and so on. */
+  private final LongArrayList[] lateReceives = new LongArrayList[Keys.PARTITIONS];
+
+  public OpenCells cells = new OpenCells(new long[0], 0);
+  public final EffectCells effects = new EffectCells();
+  final OpenSteps steps = new OpenSteps();
+
+  /** As {@link io.causeline.engine.protocol.WitnessHints#longPaths}. */
+  public boolean longPaths;
+
+  /** It has room for so many walks, and as many receives, before it must grow. */
+  OpenWitnesses(int room) {
+    walks = new LongArrayList(WALK_WORDS * room);
+    places = new LongArrayList(room);
+    sends = new LongArrayList(room);
+    receives = new LongArrayList(RECEIVE_WORDS * room);
+    Arrays.setAll(lateReceives, unused -> new LongArrayList());
+  }
+
+  /** The cell must have {@code room} for so many more senders. */
+  void addWalk(long key, CauseWalk walk, int room, int cell) {
+    walks.add(key);
+    walks.add(walk.parent);
+    walks.add(walk.flags | room);
+    walks.add(walk.lastActor);
+    places.add(cell);
+  }
+
+  void addReceive(long send, long receive, long actor) {
+    add(send, receive, actor, 0);
+  }
+
+  /** Offers a receive to the event that began its sender's step, if that has this key. */
+  void addEffect(long named, long receive, long actor, long key) {
+    add(-named, receive, actor, key);
+  }
+
+  private void add(long send, long receive, long actor, long key) {
+    sends.add(send);
+    receives.add(receive);
+    receives.add(actor);
+    receives.add(key);
+  }
+
+  public int size() {
+    return places.size() + sends.size() + effects.openCount() + steps.size();
+  }
+
+  public void writeRequest(ByteWriter out) {
+    out.varint(walks.size()).words(walks.elements(), 0, walks.size());
+    out.varint(sends.size()).words(sends.elements(), 0, sends.size());
+    effects.writeRequest(out);
+    steps.writeRequest(out);
+  }
+
+  /** What a later slice's owner has asked. */
+  public static final class Asked {
+    private final long[] walks;
+    private final long[] sends;
+    private final EffectCells.Asked effects;
+    private final OpenSteps.Asked steps;
+    private final long[] ahead = new long[CauseWalk.READ_AHEAD];
+
+    public Asked(ByteReader in) {
+      walks = Messages.words(in);
+      sends = Messages.words(in);
+      effects = new EffectCells.Asked(in);
+      steps = new OpenSteps.Asked(in);
+    }
+
+    /** Each list names its entries by their number in the request, from 1, and ends with 0. */
+    public void reply(@Nullable Records records, Long2LongMap keysOfUnreceived, ByteWriter out) {
+      CauseWalk walk = new CauseWalk();
+      for (int at = 0; records != null && at + WALK_WORDS <= walks.length; at += WALK_WORDS) {
+        if (at / WALK_WORDS % CauseWalk.READ_AHEAD == 0) {
+          readAhead(walk, records, at);
+        }
+        int position = records.table.position(walks[at + 1]);
+        if (position != PieceTable.ELSEWHERE && (records.hops.hop(position) & Hops.PRESENT) != 0) {
+          int room = (int) walks[at + 2] & ROOM_MASK;
+          walk.resume(records, position, walks[at], walks[at + 2], walks[at + 3], room);
+          out.varint(at / WALK_WORDS + 1).int64(walk.parent).int64(walk.lastActor);
+          out.int64(walk.flags | walk.senderCount | (walk.unfinished ? UNFINISHED : 0));
+          for (int sender = 0; sender < walk.senderCount; sender++) {
+            out.int64(walk.senders[2 * sender]).int64(walk.senders[2 * sender + 1]);
+            out.varint(walk.names[sender]);
+          }
+        }
+      }
+      out.varint(0);
+      for (int at = 0; records != null && at < sends.length; at++) {
+        long named = Math.abs(sends[at]);
+        int position = records.table.position(named);
+        if (position != PieceTable.ELSEWHERE) {
+          int step = sends[at] > 0 ? PieceTable.ELSEWHERE : records.hops.stepOf(position);
+          long event = step == PieceTable.ELSEWHERE ? named : records.id(step);
+          out.varint(at + 1).int64(keysOfUnreceived.get(event)).varint(named - event);
+        }
+      }
+      out.varint(0);
+      effects.reply(records, out);
+      steps.reply(records, out);
+    }
+
+    private void readAhead(CauseWalk walk, Records records, int first) {
+      int end = Math.min(walks.length, first + ahead.length * WALK_WORDS);
+      int count = 0;
+      for (int at = first; at + WALK_WORDS <= end; at += WALK_WORDS) {
+        int position = records.table.position(walks[at + 1]);
+        if (position != PieceTable.ELSEWHERE) {
+          ahead[count++] = CauseWalk.toReadAhead(walks[at], position);
+        }
+      }
+      walk.readAhead(records, ahead, count, /* withParents= */ false);
+    }
+  }
+
+  /** Writes what a reply has found into the cells, and returns how many entries it had. */
+  public int takeReply(ByteReader in) {
+    int found = 0;
+    for (int number = in.count(); number > 0; number = in.count(), found++) {
+      takeWalk(in, (number - 1) * WALK_WORDS, cells.words, (int) places.getLong(number - 1));
+    }
+    for (int number = in.count(); number > 0; number = in.count(), found++) {
+      long key = in.int64();
+      long send = Math.abs(sends.set(number - 1, Stamp.NONE)) - in.varint();
+      long served = receives.getLong(RECEIVE_WORDS * number - 1);
+      if (key != 0 && (served == 0 || served == key)) {
+        LongArrayList own = lateReceives[Keys.partition(key)];
+        own.add(key);
+        own.add(send);
+        own.addElements(own.size(), receives.elements(), RECEIVE_WORDS * (number - 1), 2);
+      }
+    }
+    keepUnfinished(walks, WALK_WORDS, 1, places, 1);
+    keepUnfinished(sends, 1, 0, receives, RECEIVE_WORDS);
+    return found + effects.takeReply(in) + steps.takeReply(in);
+  }
+
+  private void takeWalk(ByteReader in, int walk, long[] words, int cell) {
+    long parent = in.int64();
+    walks.set(walk + 3, in.int64());
+    long state = in.int64();
+    int room = (int) walks.getLong(walk + 2) & ROOM_MASK;
+    int senders = (int) state & ROOM_MASK;
+    long head = words[cell];
+    words[cell] = head & ~CauseWalk.FLAGS | state & CauseWalk.FLAGS;
+    words[cell + Cell.PARENT] = parent;
+    int first = Cell.senders(head) - room;
+    for (int sender = first; sender < first + senders; sender++) {
+      words[cell + Cell.sendersAt(head) + 2 * sender] = in.int64();
+      words[cell + Cell.sendersAt(head) + 2 * sender + 1] = in.int64();
+      long name = in.varint();
+      if ((head & Cell.NAMES_SENDERS) != 0) {
+        words[cell + Cell.namesAt(head) + sender] = name;
+      }
+    }
+    walks.set(walk + 1, (state & UNFINISHED) == 0 ? Stamp.NONE : parent);
+    walks.set(walk + 2, state & CauseWalk.FLAGS | room - senders);
+  }
+
+  /** Drops, from both lists, the entries whose record has been set to none. */
+  private static void keepUnfinished(
+      LongArrayList entries, int width, int recordAt, LongArrayList others, int otherWidth) {
+    int kept = 0;
+    for (int at = 0; at < entries.size() / width; at++) {
+      if (entries.getLong(at * width + recordAt) != Stamp.NONE) {
+        entries.getElements(at * width, entries.elements(), kept * width, width);
+        others.getElements(at * otherWidth, others.elements(), kept++ * otherWidth, otherWidth);
+      }
+    }
+    entries.size(kept * width);
+    others.size(kept * otherWidth);
+  }
+
+  public LongArrayList[] lateReceives() {
+    return lateReceives;
+  }
+
+  /** Many causes are timers of long ago, which would be sent to each slice in vain. */
+  static boolean mayFind(PieceTable table, long earlierRecord) {
+    return table.seemsWithin(earlierRecord, 2 * SLICES_BACK_MAX);
+  }
+}

@@ -1,0 +1,193 @@
+package io.causeline.engine.slice.link;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The loops that every record of a piece passes through. It writes their {@link Hops}, indexes
+ * their links, and lists the few that need more. One record is unlike the next, so it calculates
+ * with 0 and 1 where a branch would be mispredicted. See journal/decisions/leaner-linker.md.
+ */
+final class PieceScan {
+  // The numbers of a record's flags, beside those that it has from its type's Handling.
+  private static final int INDEXED_CAUSE = 5;
+  private static final int FAR_CAUSE = 6;
+  private static final int FAR_PREVIOUS = 7;
+
+  /** By {@link Records#links}: the traits that those add to the type's. */
+  private static final long[] ADDED =
+      IntStream.range(0, Records.LINKS).mapToLong(PieceScan::addedBy).toArray();
+
+  /** The records that a pattern may fit. */
+  final Positions events = new Positions();
+
+  /** Those whose type is {@link Handling#SPECIAL}, or that have an unknown link. */
+  final Positions special = new Positions();
+
+  /** Each actor's last step that a window may count, and its last before each break. */
+  final Positions lastSteps = new Positions();
+
+  /** The last record of each actor that outlives its incarnations. */
+  final Positions lastRecords = new Positions();
+
+  /** How many of the slice's records so far are steps. */
+  long messages;
+
+  private final Handlings handlings;
+  private final IndexKeys index;
+  private final NodeRuns runs = new NodeRuns();
+
+  private final Positions selected = new Positions();
+
+  /** By the record's place in the piece. */
+  private byte[] flags = new byte[0];
+
+  /** By the actor's number in the piece: a position, or -1. */
+  private int[] lastStepOf = new int[0];
+
+  /** The same by {@link Records#order}. */
+  private int[] lastRecordOf = new int[0];
+
+  PieceScan(Handlings handlings, IndexKeys index) {
+    this.handlings = handlings;
+    this.index = index;
+  }
+
+  void beginSlice(PieceTable table) {
+    runs.reset(table);
+    messages = 0;
+  }
+
+  /**
+   * Reads the piece that was decoded last, whose actors have the numbers from {@code firstActor}.
+   */
+  void read(Records records, int piece, int firstActor, Receivers receivers) {
+    int start = records.table.starts[piece];
+    int end = records.table.starts[piece + 1];
+    int actors = records.actorCount() - firstActor;
+    clear(end - start, actors);
+    for (int next = start; (next = link(records, next, start, end, firstActor)) < end; ) {
+      handlings.meet(records.typeNumber(next));
+    }
+    flagLinks(records, start, end);
+    messages += Positions.count(flags, Handling.STEP, end - start);
+    events.select(flags, Handling.EVENT, start, end - start);
+    special.select(flags, Handling.SPECIAL, start, end - start);
+    selected.select(flags, Handling.RECEIVE, start, end - start);
+    receivers.add(records, selected);
+    index(records, start, end - start);
+    selected.select(flags, Handling.COUNTED_STEP, start, end - start);
+    listLastSteps(records, firstActor, actors);
+    listLastRecords(records, actors);
+  }
+
+  private void clear(int records, int actors) {
+    if (flags.length < records + Positions.BLOCK) {
+      flags = new byte[2 * records + Positions.BLOCK];
+    }
+    Arrays.fill(flags, records, records + Positions.BLOCK, (byte) 0);
+    lastSteps.clear(records);
+    lastRecords.clear(actors);
+    if (lastStepOf.length < actors) {
+      lastStepOf = new int[2 * actors];
+      lastRecordOf = new int[4 * actors];
+    }
+    Arrays.fill(lastStepOf, 0, actors, -1);
+    Arrays.fill(lastRecordOf, 0, 2 * actors, -1);
+  }
+
+  /** Stops at a type that is new to the slice. With no call, it keeps its arrays in registers. */
+  private int link(Records records, int from, int start, int end, int firstActor) {
+    for (int position = from; position < end; position++) {
+      long ofType = handlings.traits(records.typeNumber(position));
+      if (ofType == 0) {
+        return position;
+      }
+      long added = ADDED[records.links(position)];
+      int order = records.order(position);
+      long actor = records.actor(position);
+      int causeAt = runs.position(records.cause(position));
+      int outside = (causeAt - start | end - 1 - causeAt) >> 31;
+      int differs = records.order(causeAt & ~outside) ^ order;
+      long isOwn = (differs - 1 >> 31 & ~outside) & Hops.CAUSE_IS_OWN;
+      records.hops.put(position, (ofType | added) & Handling.HOP_FLAGS | isOwn, causeAt, actor);
+      // A record is a receive only if both its type and its links allow it.
+      flags[position - start] =
+          (byte) ((ofType | added) ^ (ofType ^ added) & 1 << Handling.RECEIVE);
+      lastRecordOf[order - 2 * firstActor] = position;
+    }
+    return end;
+  }
+
+  private void flagLinks(Records records, int start, int end) {
+    long firstId = records.id(start);
+    for (int position = start; position < end; position++) {
+      long cause = records.cause(position);
+      long previous = records.previous(position);
+      long differs = cause ^ previous;
+      // Only the signs count. A record's id is positive.
+      int indexed = (int) ((-cause & (differs | -differs)) >>> 63);
+      int isFar = indexed & Hops.causeAt(records.hops.hop(position)) >>> 31;
+      int followsFar = (int) ((-previous & previous - firstId) >>> 63);
+      flags[position - start] |=
+          (byte) (indexed << INDEXED_CAUSE | isFar << FAR_CAUSE | followsFar << FAR_PREVIOUS);
+    }
+  }
+
+  private static long addedBy(int links) {
+    boolean inOwnOrder = (links & Records.ON_STRAND) == 0;
+    boolean hasCause = (links & Records.HAS_CAUSE) != 0;
+    return (inOwnOrder ? 0 : Hops.ON_STRAND)
+        | (hasCause ? Hops.HAS_CAUSE : 0)
+        | ((links & Records.INDEX_IS_ZERO) == 0 ? 0 : Hops.RECEIVES_CAUSE)
+        | Handling.bit(
+            Handling.RECEIVE, inOwnOrder && hasCause && (links & Records.INDEX_IS_OWN) == 0)
+        | Handling.bit(Handling.SPECIAL, (links & Records.HAS_UNKNOWN) != 0)
+        // A break in an actor's order is listed with the steps.
+        | Handling.bit(Handling.COUNTED_STEP, inOwnOrder && (links & Records.HAS_PREVIOUS) == 0);
+  }
+
+  private void index(Records records, int start, int count) {
+    selected.select(flags, INDEXED_CAUSE, start, count);
+    index.addCauses(records, selected);
+    selected.select(flags, FAR_CAUSE, start, count);
+    for (int at = 0; at < selected.count; at++) {
+      index.noteFar(records.cause(selected.at[at]));
+    }
+    selected.select(flags, FAR_PREVIOUS, start, count);
+    for (int at = 0; at < selected.count; at++) {
+      index.addFar(records.previous(selected.at[at]), selected.at[at]);
+    }
+  }
+
+  private void listLastSteps(Records records, int firstActor, int actors) {
+    for (int at = 0; at < selected.count; at++) {
+      int position = selected.at[at];
+      int actor = records.actorNumber(position) - firstActor;
+      int links = records.links(position) & (Records.ON_STRAND | Records.HAS_PREVIOUS);
+      if ((links | lastStepOf[actor] >>> 31) == 0) {
+        // Steps are found by going back from the last, so those before a break need their own.
+        lastSteps.addIf(1, lastStepOf[actor]);
+        lastStepOf[actor] = -1;
+      }
+      lastStepOf[actor] +=
+          (position - lastStepOf[actor]) * has(records, position, Handling.COUNTED_STEP);
+    }
+    for (int actor = 0; actor < actors; actor++) {
+      lastSteps.addIf(~lastStepOf[actor] >>> 31, lastStepOf[actor]);
+    }
+  }
+
+  private void listLastRecords(Records records, int actors) {
+    for (int actor = 0; actor < actors; actor++) {
+      int last = lastRecordOf[2 * actor];
+      if (last >= 0) {
+        lastRecords.addIf(has(records, last, Handling.OUTLIVES), last);
+      }
+    }
+  }
+
+  private int has(Records records, int position, int trait) {
+    return (int) handlings.traits(records.typeNumber(position)) >>> trait & 1;
+  }
+}

@@ -1,0 +1,91 @@
+package io.causeline.engine.slice.link;
+
+import io.causeline.engine.protocol.Cell;
+import io.causeline.wire.Keys;
+import java.util.Arrays;
+
+/** Finds the first receives of a slice's events. One thread uses it. */
+final class Receivers {
+  private int[] receives = new int[0];
+  private int count;
+
+  /** By an event's position: that of its first receive, or {@link PieceTable#ELSEWHERE}. */
+  private int[] firstOf = new int[0];
+
+  /**
+   * A send is sought only a few slices back, so this keeps to {@link Cell#FIRST_RECEIVE_WITHIN}.
+   */
+  private long latest;
+
+  /** 1 if some slot {@linkplain io.causeline.engine.plan.Slot#needsFirstEffect needs} them. */
+  private int withEffects;
+
+  void beginSlice(int records, long sliceEnd, boolean findsEffects) {
+    withEffects = findsEffects ? 1 : 0;
+    if (firstOf.length < records) {
+      firstOf = new int[records + records / 8];
+      receives = new int[firstOf.length];
+    }
+    count = 0;
+    latest = sliceEnd + Cell.FIRST_RECEIVE_WITHIN / 2;
+  }
+
+  /** Takes the records that receive a message in their actor's own order, and are not tentative. */
+  void add(Records records, Positions candidates) {
+    int end = count;
+    for (int at = 0; at < candidates.count; at++) {
+      int position = candidates.at[at];
+      int receivesCause = records.causeIndex(position) - 1 >>> 31;
+      receives[end] = position;
+      end += (receivesCause | withEffects) & (int) (~(latest - records.clock(position)) >>> 63);
+    }
+    count = end;
+  }
+
+  /** Call it when all pieces are read. The receives of earlier slices' sends go to {@code open}. */
+  void find(Records records, OpenWitnesses open) {
+    Arrays.fill(firstOf, 0, records.table.size(), PieceTable.ELSEWHERE);
+    for (int at = count - 1; at >= 0; at--) {
+      long hop = records.hops.hop(receives[at]);
+      if (Hops.causeAt(hop) != PieceTable.ELSEWHERE) {
+        noteHere(records, receives[at], hop);
+      } else {
+        noteEarlier(records, receives[at], hop, open);
+      }
+    }
+  }
+
+  private void noteHere(Records records, int receive, long hop) {
+    if ((hop & Hops.RECEIVES_CAUSE) != 0) {
+      firstOf[Hops.causeAt(hop)] = receive;
+    }
+    int step = withEffects == 0 ? PieceTable.ELSEWHERE : records.hops.stepOf(Hops.causeAt(hop));
+    long ofStep = step == PieceTable.ELSEWHERE ? 0 : records.hops.hop(step);
+    if (Hops.isEvent(ofStep)
+        && records.hops.seemsOfKey(ofStep, Hops.markOf(keyOfActor(records, receive)))) {
+      firstOf[step] = receive;
+    }
+  }
+
+  private void noteEarlier(Records records, int receive, long hop, OpenWitnesses open) {
+    long cause = records.cause(receive);
+    if (records.table.isEarlier(cause) && OpenWitnesses.mayFind(records.table, cause)) {
+      long actor = records.hops.actor(receive);
+      if ((hop & Hops.RECEIVES_CAUSE) != 0) {
+        open.addReceive(cause, records.id(receive), actor);
+      }
+      if (withEffects != 0) {
+        open.addEffect(cause, records.id(receive), actor, keyOfActor(records, receive));
+      }
+    }
+  }
+
+  /** The key that consists of a record's actor's id. */
+  private static long keyOfActor(Records records, int position) {
+    return Keys.combine(0, records.idCode(position));
+  }
+
+  int firstOf(int event) {
+    return firstOf[event];
+  }
+}

@@ -1,0 +1,137 @@
+package io.causeline.engine.slice.link;
+
+import io.causeline.engine.protocol.Use;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/**
+ * Finds the witnesses which show that an event lies within a window of N steps: how far back its
+ * actor's older steps are, and whether they can have come after the event's parent.
+ */
+final class StepsBack {
+  /** A window's steps are sought among this many of the actor's records. */
+  private static final int RECORDS_WALKED_BACK = 256;
+
+  /** A past with more records than this is left to a question. */
+  private static final int RECORDS_SEARCHED = 128;
+
+  private static final int OWN_PARENTS_MAX = 8;
+
+  private final CauseWalk causes = new CauseWalk();
+  private final IntArrayList open = new IntArrayList();
+  private final IntSet seen = new IntOpenHashSet(RECORDS_SEARCHED + 2);
+
+  /** No record of an earlier slice has a later clock than this. */
+  long earlierThrough;
+
+  /** A piece may hold records after this time, and their causes may lie in later slices. */
+  long sliceEnd;
+
+  /** Set by {@link #addTo}: the latest step before the window's, if this slice has it. */
+  int olderStep;
+
+  /** Set by {@link #walk}: no step before the window's is later than this record, or this clock. */
+  long record;
+
+  long clock;
+
+  /** How many steps the window still has room for if the walk has left the slice, or else -1. */
+  int stepsLeft;
+
+  /** Returns the use with its distances. Only the pieces up to the event's need be decoded. */
+  long addTo(long use, Records records, int position, int steps) {
+    walk(records, position, steps);
+    return Use.withStepsBack(use, records.id(position) - record, records.clock(position) - clock);
+  }
+
+  /** Goes back from a record, past so many of its actor's steps. */
+  void walk(Records records, int position, int steps) {
+    int at = position;
+    int room = steps;
+    int piece = records.table.pieceOf(at);
+    record = records.table.id(piece, at);
+    olderStep = PieceTable.ELSEWHERE;
+    stepsLeft = -1;
+    for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
+      clock = records.clock(at);
+      long previous = records.previous(at);
+      // A tentative step that a later record names was handled.
+      RecordKind kind = records.kind(at);
+      if ((kind == RecordKind.STEP || kind == RecordKind.TENTATIVE) && room-- == 0) {
+        olderStep = at;
+        return;
+      } else if (!Stamp.isRecord(previous)) {
+        return;
+      }
+      long back = record - previous;
+      record = previous;
+      if (back <= at - records.table.starts[piece]) {
+        at -= (int) back;
+        continue;
+      }
+      int before = records.table.position(previous);
+      if (before == PieceTable.ELSEWHERE || !records.has(before)) {
+        clock = Math.min(clock, records.table.pieces[piece].header().latestEarlier());
+        stepsLeft = room;
+        return;
+      }
+      at = before;
+      piece = records.table.pieceOf(at);
+    }
+  }
+
+  /** An event's parent, or the nearest before it that is another actor's. It may be elsewhere. */
+  int ofAnotherActor(Records records, int event, long key, int parent) {
+    int at = parent;
+    for (int left = OWN_PARENTS_MAX;
+        at != PieceTable.ELSEWHERE && records.hops.actor(at) == records.hops.actor(event);
+        left--) {
+      causes.begin(records, at, key, 0);
+      at = left > 0 ? causes.parentAt : PieceTable.ELSEWHERE;
+    }
+    return at;
+  }
+
+  /** Goes through all of a step's past that is no earlier than the other record. */
+  boolean isSurelyNotAfter(Records records, int step, int other) {
+    long since = records.clock(other);
+    if (records.clock(step) < since) {
+      return true;
+    } else if (records.clock(step) > sliceEnd) {
+      return false;
+    }
+    open.clear();
+    seen.clear();
+    open.add(step);
+    while (!open.isEmpty()) {
+      int at = open.popInt();
+      if (at == other || !records.has(at) || seen.size() > RECORDS_SEARCHED) {
+        return false;
+      } else if (records.clock(at) >= since
+          && (records.type(at).boundsIncarnation()
+              || records.type(at).takesOver()
+              || !follow(records, records.previous(at), since)
+              || !follow(records, records.cause(at), since))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns false if the link may lead to something of that time which this slice lacks. */
+  private boolean follow(Records records, long link, long since) {
+    if (!Stamp.isRecord(link)) {
+      return link == Stamp.NONE;
+    }
+    int position = records.table.position(link);
+    if (position == PieceTable.ELSEWHERE) {
+      return earlierThrough < since && records.table.isEarlier(link);
+    } else if (seen.add(position)) {
+      open.add(position);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,118 @@
+package io.causeline.engine.slice.stored;
+
+import io.causeline.engine.archive.Archive;
+import io.causeline.engine.host.ArchiveFiles;
+import io.causeline.engine.host.Timing;
+import java.io.IOException;
+
+/**
+ * Fits an archive to a disk that runs short. Another program may fill that for only a moment, on
+ * all monitors at once, so the archive gives up a quarter at most until the shortage has lasted.
+ */
+final class ArchiveRoom {
+  private static final long LASTING_MICROS = 3 * Timing.PROMISE;
+
+  /** From then on the others fetch what only this archive has, and it stores nothing new. */
+  private static final long HANDS_OVER_MICROS = Timing.PROMISE / 2;
+
+  /** An archive that has grown by this much in a shortage is itself what fills the disk. */
+  private static final long GROWTH_BYTES_MAX = 32 << 20;
+
+  /** Free space changes all the time. With this much more, what was dropped is fetched again. */
+  private static final long REGAINED_BYTES_MIN = 64 << 20;
+
+  private static final double CROWDED_FULLNESS = 0.9;
+
+  private final Archive archive;
+  private final ArchiveFiles files;
+  private boolean isShort;
+  private long shortSince;
+
+  private boolean handsOver;
+
+  private long bytesBeforeShortage;
+  private long measuredAt;
+
+  /** The most that the archive could take when it last dropped for the disk, if it has. */
+  private long capacityAtDrop = Long.MAX_VALUE;
+
+  private boolean fails;
+  private long failedAt;
+  private long changes;
+
+  ArchiveRoom(Archive archive, ArchiveFiles files) {
+    this.archive = archive;
+    this.files = files;
+  }
+
+  /** Drops what has to go, and returns whether a new slice may be written. */
+  boolean make(long now) throws IOException {
+    ArchiveFiles.Room room = files.room();
+    if (room.spareBytes() < 0 && !isShort) {
+      shortSince = now;
+      // A shortage that soon follows another has no new quarter to use up.
+      if (now - measuredAt >= LASTING_MICROS) {
+        measuredAt = now;
+        bytesBeforeShortage = archive.bytes();
+      }
+    }
+    boolean hasLasted = now - shortSince >= LASTING_MICROS;
+    while (room.spareBytes() < 0 && (hasLasted || costsLittle(room)) && archive.dropOldest()) {
+      room = files.room();
+      capacityAtDrop = archive.bytes() + room.spareBytes();
+      changes += hasLasted ? 1 : 0;
+    }
+    boolean hasEnded = isShort && room.spareBytes() >= 0;
+    isShort = room.spareBytes() < 0;
+    boolean handedOver = handsOver;
+    handsOver = isShort && now - shortSince >= HANDS_OVER_MICROS;
+    if (!isShort && archive.bytes() + room.spareBytes() - REGAINED_BYTES_MIN > capacityAtDrop) {
+      capacityAtDrop = Long.MAX_VALUE;
+      archive.regainRoom();
+      changes++;
+    } else if (hasEnded || handsOver != handedOver) {
+      changes++;
+    }
+    if (now - failedAt >= LASTING_MICROS) {
+      // An idle archive writes nothing, so only a fetch can show whether its disk works again.
+      noteWrite();
+    }
+    return room.takesWrites() && !handsOver;
+  }
+
+  private boolean costsLittle(ArchiveFiles.Room room) {
+    long left = archive.bytes() - Math.max(-room.spareBytes(), archive.oldestBytes());
+    return left >= bytesBeforeShortage / 4 * 3
+        || archive.bytes() > bytesBeforeShortage + GROWTH_BYTES_MAX;
+  }
+
+  void noteFailure(long now) {
+    fails = true;
+    failedAt = now;
+  }
+
+  void noteWrite() {
+    changes += fails ? 1 : 0;
+    fails = false;
+  }
+
+  /** Whether it can take copies from other monitors. */
+  boolean takesCopies() {
+    return !isShort && !fails;
+  }
+
+  /** False while writes fail, or a shortage has lasted for more than a moment. */
+  boolean keepsNewSlices() {
+    return !handsOver && !fails;
+  }
+
+  /** Whether a further copy would soon push out an older one. */
+  boolean isCrowded() {
+    return archive.fullness() > CROWDED_FULLNESS || capacityAtDrop != Long.MAX_VALUE;
+  }
+
+  /** It grows whenever copies were given up, or can be taken again, so that a count is due. */
+  long changes() {
+    return changes;
+  }
+}

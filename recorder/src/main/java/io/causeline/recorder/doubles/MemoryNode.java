@@ -1,0 +1,130 @@
+package io.causeline.recorder.doubles;
+
+import io.causeline.recorder.Application;
+import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.RecordWriter;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.ring.Identity;
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.ring.Yielding;
+import io.causeline.recorder.shipper.Encoder;
+import io.causeline.recorder.shipper.clock.MeasuredClock;
+import io.causeline.wire.CapturePlan;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** A recorder with no thread and no socket, for tests: it makes a batch whenever it is asked to. */
+public final class MemoryNode {
+  private static final byte[] HASH_KEY =
+      "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
+
+  private KeyedHash hash = new KeyedHash(HASH_KEY);
+  private final MeasuredClock clock;
+  private final Application application;
+  private final Encoder encoder;
+  private final Recorder recorder;
+  private boolean closed;
+
+  /** Uses the machine's monotonic clock as cluster time. */
+  public MemoryNode(int node, CapturePlan plan, Consumer<byte[]> batches) {
+    this(node, plan, 1 << 17, System::nanoTime, batches);
+  }
+
+  /** Uses the given clock, which must be positive and never fall, as cluster time. */
+  public MemoryNode(
+      int node, CapturePlan plan, int ringRecords, LongSupplier nanos, Consumer<byte[]> batches) {
+    clock = new MeasuredClock(nanos, 0);
+    setClock();
+    RecordWriter recordWriter = new RecordWriter();
+    Segment segment = Segment.onHeap(ringRecords);
+    application = new Application(recordWriter, segment, nanos);
+    Identity identity = new Identity("", 0, 1, node, 0);
+    encoder = new Encoder(segment, application, identity, 0, clock, 0, 1 << 30, batches);
+    encoder.use(plan, hash, false);
+    recorder =
+        new Recorder(
+            recordWriter,
+            new Recorder.Lifecycle() {
+              @Override
+              public boolean awaitPlan(Duration limit) {
+                return true;
+              }
+
+              @Override
+              public void suspend(boolean suspended) {
+                throw new UnsupportedOperationException("a memory node has no sender to suspend");
+              }
+
+              @Override
+              public void close() {
+                finish(true);
+              }
+            });
+  }
+
+  public Recorder recorder() {
+    return recorder;
+  }
+
+  public synchronized void use(CapturePlan plan, boolean off) {
+    encoder.use(plan, hash, off);
+  }
+
+  /** It is as before its first registration, until the next {@link #use}. */
+  public void unregister() {
+    application.unassign();
+  }
+
+  /** From the next {@link #use} on, it sends nothing that the plan hashes. */
+  public synchronized void dropHashKey() {
+    hash = KeyedHash.NONE;
+  }
+
+  /** Does what a monitor's answer does: it ends the growth of the clock's error by drift. */
+  public synchronized void setClock() {
+    long micros = clock.localNanos() / 1000;
+    clock.sample(micros * 1000, micros * 1000, micros, 0);
+  }
+
+  /** The same after a freeze, in which cluster time has gone on by so much without its clock. */
+  public synchronized void setClockAhead(long micros) {
+    long local = clock.localNanos();
+    clock.sample(local, local, local / 1000 + micros, 0);
+  }
+
+  /** Makes a batch of each slice of time that has ended, as a real sender does. */
+  public synchronized void flushWholeSlices() {
+    if (!closed) {
+      encoder.drain(new Yielding());
+    }
+  }
+
+  /** Does the same, and then makes a batch of whatever has been recorded since. */
+  public void flush() {
+    finish(false);
+  }
+
+  /** From now on it makes no batch, until {@link #finishKilled}. */
+  public synchronized void kill() {
+    closed = true;
+  }
+
+  /** Does what the sender does that finds it killed. */
+  public synchronized void finishKilled() {
+    setClock();
+    encoder.finishKilled(clock.latestPossible(), new Yielding());
+  }
+
+  private synchronized void finish(boolean last) {
+    if (!closed) {
+      closed = last;
+      if (last) {
+        encoder.stopWaitingForHolds();
+      }
+      encoder.drain(new Yielding());
+      encoder.finishNow(last);
+    }
+  }
+}

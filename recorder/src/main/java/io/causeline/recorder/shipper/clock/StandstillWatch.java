@@ -1,0 +1,94 @@
+package io.causeline.recorder.shipper.clock;
+
+import io.causeline.wire.Notice;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out that cluster time has stood still, as it does when all monitors are frozen with their
+ * clocks. Its offset from this machine's clock then falls faster than any slew can explain, and
+ * stays down. See journal/decisions/standstills.md.
+ */
+final class StandstillWatch {
+  /** Linux lets nobody change a clock's pace by more than one part in this. */
+  private static final long SLEW_DIVISOR = 10;
+
+  /** One monitor that was frozen alone has caught up with the others by then. */
+  private static final long CATCH_UP_NANOS = 300_000_000;
+
+  /** One that cannot hear them has turned its agents away by then, or has caught up and is sure. */
+  private static final long DISPUTE_NANOS = 2_500_000_000L;
+
+  /** Until this local time, the offset from before a fall may yet prove right. */
+  private record Dispute(long aheadMicros, long untilNanos) {}
+
+  /**
+   * A round trip's bounds on the offset. The cluster's times and the chosen offset are
+   * microseconds.
+   */
+  private record Trip(
+      long receivedNanos, long lowest, long highest, long earliest, long latest, long ahead) {
+    /** The lowest that a slew could make the offset at this local time. */
+    long lowestAt(long nanos) {
+      return lowest - Math.abs(nanos - receivedNanos) / SLEW_DIVISOR;
+    }
+  }
+
+  private final Deque<Dispute> disputes = new ArrayDeque<>();
+
+  /** The last one before any fall. */
+  private @Nullable Trip before;
+
+  /** The first one that showed a fall, until that is undone or told. */
+  private @Nullable Trip fall;
+
+  /** When its ping was sent. No later slew can explain the fall. */
+  private long fellAt;
+
+  private boolean undecided;
+
+  /**
+   * Takes the same as {@link MeasuredClock#sample}, and the offset after it. Gives a standstill
+   * once it is certain.
+   */
+  Notice.@Nullable Standstill sample(
+      long sentNanos, long receivedNanos, long time, long error, long aheadMicros) {
+    long lowest = (time - error) * 1000 - receivedNanos;
+    long highest = (time + error + 1) * 1000 - sentNanos;
+    Trip trip = new Trip(receivedNanos, lowest, highest, time - error, time + error, aheadMicros);
+    Trip old = before == null ? trip : before;
+    boolean isDown = highest < old.lowestAt(fall == null ? sentNanos : fellAt);
+    boolean isUp = lowest >= old.lowestAt(fall == null ? receivedNanos : fellAt);
+    if (isDown && fall == null) {
+      fall = trip;
+      fellAt = sentNanos;
+      disputes.add(new Dispute(old.ahead, receivedNanos + DISPUTE_NANOS));
+    }
+    disputes.removeIf(dispute -> sentNanos - dispute.untilNanos > 0);
+    boolean hadTime = fall != null && sentNanos - fall.receivedNanos >= CATCH_UP_NANOS;
+    boolean stays = isDown && hadTime;
+    if (isUp || stays) {
+      before = trip;
+      fall = null;
+    }
+    undecided = fall != null && !hadTime;
+    return stays
+        ? new Notice.Standstill(old.earliest, trip.latest, (old.highest - lowest) / 1000 + 1)
+        : null;
+  }
+
+  /** How far this offset is too low, if the recent falls were only one monitor's. */
+  int disputedMicros(long aheadMicros) {
+    long micros = 0;
+    for (Dispute dispute : disputes) {
+      micros = Math.max(micros, dispute.aheadMicros - aheadMicros);
+    }
+    return (int) Math.min(Integer.MAX_VALUE, micros);
+  }
+
+  /** Whether the time has just fallen back, and may yet catch up. */
+  boolean isUndecided() {
+    return undecided;
+  }
+}

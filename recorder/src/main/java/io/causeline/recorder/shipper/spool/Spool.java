@@ -1,0 +1,144 @@
+package io.causeline.recorder.shipper.spool;
+
+import io.causeline.recorder.shipper.clock.Hindsight;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.Notice;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * A node's latest batches, kept off the heap to be sent again. When it is full it drops its oldest
+ * ones. A monitor that then finds batches missing knows from the next header what time they held.
+ */
+public final class Spool implements Batches {
+  /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
+  private static final int BATCHES_MAX = 1 << 14;
+
+  private static final int HINDSIGHTS_MAX = 4;
+
+  /** A spool this small lies on the heap, so that an application's JVM can have one. */
+  public static final int BYTES_MIN = 256 << 10;
+
+  /** The batches from one number up to another were made by a clock that was off by this much. */
+  private record Jump(long from, long until, int micros) {}
+
+  private record Told(long batch, Notice.Standstill standstill) {}
+
+  private final ByteBuffer bytes;
+
+  /** Where each batch begins, counted from the first byte ever added. */
+  private final long[] starts = new long[BATCHES_MAX];
+
+  private final Deque<Jump> jumps = new ArrayDeque<>();
+  private final Deque<Hindsight> hindsights = new ArrayDeque<>();
+  private final Deque<Told> standstills = new ArrayDeque<>();
+  private long oldest;
+  private long next;
+  private long end;
+  private long watermark;
+
+  public Spool(int capacity) {
+    bytes =
+        capacity <= BYTES_MIN ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
+  }
+
+  public int capacity() {
+    return bytes.capacity();
+  }
+
+  @Override
+  public long oldest() {
+    return oldest;
+  }
+
+  @Override
+  public long next() {
+    return next;
+  }
+
+  @Override
+  public long watermark() {
+    return watermark;
+  }
+
+  public void clear() {
+    jumps.clear();
+    hindsights.clear();
+    standstills.clear();
+    oldest = 0;
+    next = 0;
+  }
+
+  /** Takes batches in order. A hole empties it. */
+  public void add(byte[] batch) {
+    BatchHeader header = BatchHeader.read(batch);
+    if (header.number() != next) {
+      next = header.number();
+      oldest = next;
+    }
+    while (oldest < next && !fits(batch.length)) {
+      oldest++;
+    }
+    next++;
+    watermark = header.watermark();
+    oldest = batch.length <= capacity() ? oldest : next;
+    if (oldest < next) {
+      starts[index(header.number())] = end;
+      CircularCopy.put(bytes, end, batch);
+      end += batch.length;
+    }
+  }
+
+  @Override
+  public byte[] get(long number) {
+    long start = starts[index(number)];
+    long until = number + 1 == next ? end : starts[index(number + 1)];
+    byte[] batch = CircularCopy.get(bytes, start, (int) (until - start));
+    for (Hindsight hindsight : hindsights) {
+      batch = FinishedBatch.withExactClockError(batch, hindsight::errorOf);
+    }
+    for (Jump jump : jumps) {
+      if (number >= jump.from() && number < jump.until()) {
+        batch = FinishedBatch.withClockError(batch, jump.micros());
+      }
+    }
+    for (Told told : standstills) {
+      if (number == told.batch()) {
+        batch = FinishedBatch.withNotice(batch, told.standstill());
+      }
+    }
+    return batch;
+  }
+
+  @Override
+  public void widenClockError(long from, int micros) {
+    jumps.removeIf(jump -> jump.until() <= oldest);
+    jumps.addLast(new Jump(from, next, micros));
+  }
+
+  @Override
+  public void narrowClockError(Hindsight hindsight) {
+    if (hindsights.size() == HINDSIGHTS_MAX) {
+      hindsights.removeFirst();
+    }
+    hindsights.addLast(hindsight);
+  }
+
+  @Override
+  public void tell(long batch, Notice.Standstill standstill) {
+    standstills.removeIf(told -> told.batch() < oldest);
+    // A spool that overflows may drop its oldest batch before it has left.
+    standstills.addLast(new Told(batch < oldest ? next : batch, standstill));
+  }
+
+  /** Whether one more batch of this length would push none out. */
+  public boolean fits(int length) {
+    return next - oldest < BATCHES_MAX && end - starts[index(oldest)] + length <= capacity();
+  }
+
+  private static int index(long number) {
+    return (int) (number % BATCHES_MAX);
+  }
+}

@@ -1,0 +1,186 @@
+package io.causeline.recorder.shipper.clock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.shipper.spool.Spool;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Notice.Standstill;
+import io.causeline.wire.protocol.AgentMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node's pings and batches, beside a monitor that answers within a millisecond while it runs. */
+class PingsTest {
+  private record Answer(int arrivesAt, AgentMessage.Pong pong) {}
+
+  private final Spool spool = new Spool(Spool.BYTES_MIN);
+  private final Pings pings = new Pings(spool);
+  private final BatchWriter writer = new BatchWriter(1);
+  private final Queue<AgentMessage.Ping> unanswered = new ArrayDeque<>();
+  private final List<Standstill> told = new ArrayList<>();
+  private long localNanos;
+  private long clusterMicros = 1_800_000_000_000_000L;
+  private final MeasuredClock clock = new MeasuredClock(() -> localNanos, clusterMicros);
+  private final Queue<Answer> answers = new ArrayDeque<>();
+  private final List<Long> wrongBy = new ArrayList<>();
+  private int millis;
+  private int delayMillis;
+  private int answersFrom;
+  private long staleMicros;
+  private int misdated;
+  private int lastError;
+  private long sent;
+  private long firstToldAt;
+
+  PingsTest() {
+    pings.connected(localNanos);
+    run(10);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    run(990);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 800", "1, 60000", "30, 60"})
+  void allOfItIsTold(int freezes, int each) {
+    long began = clusterMicros;
+    for (int freeze = 0; freeze < freezes; freeze++) {
+      pass(each, 1_000_000, 0);
+      run(207);
+    }
+    run(1_000);
+
+    long micros = 1_000L * freezes * each;
+    assertThat(told.stream().mapToLong(Standstill::micros).sum())
+        .isBetween(micros, micros + 50_000);
+    assertThat(told.get(0).from()).isBetween(began - 250_000, began);
+    assertThat(firstToldAt).isLessThan(began + 250_000);
+    assertThat(spool.next() - sent).isLessThan(3);
+  }
+
+  @Test
+  void aMonitorThatCatchesUpHasLostNoTime() {
+    pass(800, 1_000_000, 0);
+    run(100);
+    clusterMicros += 800_000;
+    run(2_000);
+
+    assertThat(told).isEmpty();
+  }
+
+  @Test
+  void neitherASlewNorAFreezeOfTheNodePassesForOne() {
+    pass(30_000, 1_083_333, 1_000);
+    clusterMicros += 3_000_000;
+    run(2_000);
+
+    assertThat(told).isEmpty();
+  }
+
+  /** The answers come together, one by one, or so that the first seems to have been quick. */
+  @ParameterizedTest
+  @CsvSource({"700, 0", "1000, 600", "500, 0"})
+  void slowAnswersDoNotVouchForAFrozenNode(int slowFor, int delay) {
+    for (int phase = 0; phase < 200; phase += 20) {
+      run(3_000 + phase);
+      clusterMicros += 400_000;
+      delayMillis = delay;
+      answersFrom = delay == 0 ? millis + slowFor : 0;
+      run(slowFor);
+      delayMillis = 0;
+    }
+    run(3_000);
+
+    assertThat(misdated).isZero();
+    assertThat(told).isEmpty();
+  }
+
+  /** The open find tide-1-lasting. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void norDoAnswersThatStaySlow() {
+    slowAnswersDoNotVouchForAFrozenNode(5_000, 600);
+  }
+
+  @Test
+  void slowAnswersAloneCostNoAccuracyAndOnlyOneWait() {
+    delayMillis = 600;
+    run(5_000);
+
+    assertThat(spool.next() - sent).isLessThan(10);
+    assertThat(lastError).isLessThan(10_000);
+  }
+
+  @Test
+  void oneMonitorsStepBackIsInDoubtUntilItsPeersMustHaveBeenHeard() {
+    staleMicros = 300_000;
+    run(1_200);
+    staleMicros = 0;
+    run(500);
+
+    assertThat(misdated).isZero();
+    assertThat(lastError).isLessThan(10_000);
+  }
+
+  /** The open find tide-2-shared. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void soIsItsTimeAfterAFreezeThatTheNodeHasShared() {
+    clusterMicros += 300_000;
+    oneMonitorsStepBackIsInDoubtUntilItsPeersMustHaveBeenHeard();
+  }
+
+  /** The open find thaw-3-unseen. The node has no answer for 20 s, and 0.8 s of them are lost. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void oneIsToldThoughTheNodeWasCutOff() {
+    localNanos += 20_000_000_000L;
+    clusterMicros += 19_200_000;
+    run(2_000);
+
+    assertThat(told).isNotEmpty();
+  }
+
+  private void run(int duration) {
+    pass(duration, 1_000_000, 1_000);
+  }
+
+  /** In each true millisecond, the two clocks move by so much. */
+  private void pass(int duration, long nanosHere, long microsThere) {
+    for (int left = duration; left > 0; left--) {
+      localNanos += nanosHere;
+      clusterMicros += microsThere;
+      while (microsThere > 0 && !unanswered.isEmpty()) {
+        var pong =
+            new AgentMessage.Pong(unanswered.remove().nonce(), clusterMicros - staleMicros, 0);
+        answers.add(new Answer(Math.max(answersFrom, millis + delayMillis), pong));
+      }
+      while (!answers.isEmpty() && answers.element().arrivesAt() <= millis) {
+        pings.answered(answers.remove().pong(), clock, localNanos);
+      }
+      if (++millis % 100 == 0) {
+        wrongBy.add(Math.abs(clock.now() - clusterMicros));
+        spool.add(writer.finish(clock.now(), clock.takeError(), 0, false));
+      }
+      AgentMessage.Ping ping = pings.due(clock, localNanos);
+      if (ping != null) {
+        unanswered.add(ping);
+      }
+      for (; sent < pings.confirmed(); sent++) {
+        BatchHeader header = BatchHeader.read(spool.get(sent));
+        lastError = header.clockErrorMicros();
+        misdated += wrongBy.get((int) sent) > lastError + 2_000 ? 1 : 0;
+        firstToldAt = told.isEmpty() ? header.since() : firstToldAt;
+        header.notices().forEach(notice -> told.add((Standstill) notice));
+      }
+    }
+  }
+}
