@@ -31,7 +31,7 @@ The frontier, the closing of windows and the width of gaps still go by the worst
 
 ## Results
 
-`lab/finds/fleet/one-slow-link.sh`, five monitors and the simulator on shared cores, one run each:
+`lab/finds/losses/one-slow-link.sh`, five monitors and the simulator on shared cores, one run each:
 
 | | Rate, cores | The monitors' cores | Under a gap | Longest delay |
 |---|---|---|---|---|

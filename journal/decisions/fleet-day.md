@@ -56,7 +56,7 @@ The run needed 12 GB of disk, most of it for the archives: a piece of two messag
 
 ## Growth
 
-`lab/finds/fleet/growth.sh` ran three days in half an hour, with 150 nodes and 1,500 messages a second on two cores. That build had none of the fixes above.
+`lab/finds/losses/growth.sh` ran three days in half an hour, with 150 nodes and 1,500 messages a second on two cores. That build had none of the fixes above.
 
 | Minute | 5 | 10 | 15 | 20 | 25 | 30 |
 |---|---|---|---|---|---|---|

@@ -29,7 +29,7 @@ The leader's gap stays apart, in `Watchdog`, since it must open when an engine t
 
 ## Frozen nodes
 
-`lab/finds/fleet/paused-nodes.sh`, one run each, on a host with a load average of 40 to 70:
+`lab/finds/losses/paused-nodes.sh`, one run each, on a host with a load average of 40 to 70:
 
 | Build | Monitors, cores, rate | Reported within 10 s | Under a gap |
 |---|---|---|---|

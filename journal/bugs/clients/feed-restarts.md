@@ -1,6 +1,6 @@
 # A reader of the feed is sent back to its start (feed-restarts)
 
-**Found by** `lab/finds/yard/faults.py` with seed 61080005, once in four runs.
+**Found by** `lab/finds/random/yard/faults.py` with seed 61080005, once in four runs.
 
 **How it shows.** A follower asked one monitor for what came after a position that it had been given a moment before. It got the feed's first page.
 The five positions just before were gaps of an overload, which had closed together. Nothing is lost, but every item comes again.

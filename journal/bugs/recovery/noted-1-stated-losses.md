@@ -1,6 +1,6 @@
 # Seven stated losses, shown on real processes
 
-**Found by** reading the manual's limits. `lab/finds/keep/limits.py` shows each with one monitor. [Some have no fix](../../decisions/losses-with-no-fix.md).
+**Found by** reading the manual's limits. `lab/finds/recovery/limits.py` shows each with one monitor. [Some have no fix](../../decisions/losses-with-no-fix.md).
 feed-behind, all-rolled-back and all-empty are what is left of clients-10, kept-2 and operator-5.
 
 | Id | How it shows |

@@ -9,7 +9,7 @@ connection, once. It reaches Ratis's channels through gRPC's registry of configu
 
 **Not chosen.** Looking at the listener after each failure leaves a race between the look and the connection. Ratis builds its channels and their event loops itself, so no Netty handler can be added.
 
-**Test.** It takes a second user, and so root: `lab/finds/security/port-taken-at-once.py`.
+**Test.** It takes a second user, and so root: `lab/finds/operations/port-taken-at-once.py`.
 
 **Cost.** One look-up, of about 5 ms, for each new connection without TLS.
 

@@ -5,7 +5,7 @@
 | Check | It passed | It now demands |
 |---|---|---|
 | `lab/services/check.py` | A violation under a gap of other nodes or other key ranges. In one run a gap of `docks` stood for 10 triggers on `payments` | That the gap names the trigger's node and key range |
-| `verify` in `lab/finds/fleet/common` | Late answers, short chains and changed reports | None of them |
+| `verify` in `lab/finds/losses/common` | Late answers, short chains and changed reports | None of them |
 | Yard | Any number of late answers, unless a variable was set that only its header named | The 10 seconds, always |
 | Mill's oracle, and Yard | Any offset of the cluster's time, which they take from the product's own reports | An offset within their slack: 120 and 250 ms |
 

@@ -1,1 +1,0 @@
-../keep/steps.py

@@ -1,1 +1,0 @@
-../chaos/shared.py
