@@ -1,5 +1,5 @@
 # In an unpacked release:
-#   docker build -f deploy/Dockerfile -t causeline:0.7.0 .
+#   docker build -f deploy/Dockerfile -t causeline:0.8.0 .
 FROM debian:12
 # curl is for the readiness probe.
 RUN apt-get update \

@@ -80,6 +80,5 @@ spec:
             - {name: credentials, mountPath: /credentials, readOnly: true}
       volumes:
         - name: credentials
-          {{- /* The values of 0.6.0 call the witness's secret `admin`. */}}
-          secret: {secretName: {{ .Values.secrets.admin | default .Values.secrets.witness | quote }}, defaultMode: 0440}
+          secret: {secretName: {{ .Values.secrets.witness | quote }}, defaultMode: 0440}
 {{- end }}

@@ -43,10 +43,7 @@ with MuteRig(1) as rig:
     if BEFORE:
         rig.mark("mute", group)
         switch_and_comment(rig)
-    rig.stop()
-    rig.program, rig.home = present
-    rig.start()
-    rig.require_ready()
+    rig.upgrade(present)
     if not BEFORE:
         switch_and_comment(rig)
         rig.mark("mute", group)

@@ -31,10 +31,7 @@ with MuteRig(1) as rig:
     rig.mark("mute", rig.get(0, "groups")[0]["id"])
     if rig.run("reports", "delete", report["id"]).returncode or rig.apply(RULE % "!=").returncode:
         give_up("the deletion or the edit was refused")
-    rig.stop()
-    rig.program, rig.home = present
-    rig.start()
-    rig.require_ready()
+    rig.upgrade(present)
     if not CONTROL and rig.apply(RULE % "!=").returncode:
         give_up("the same file was refused")
     triage = rig.report_of("real", "ship").get("triage")

@@ -13,6 +13,7 @@ RELEASES = {
     "0.4.0": "99f3e5c2",
     "0.5.0": "00d70a08",
     "0.6.0": "84ec952b",
+    "0.7.0": "b2315e4f",
 }
 WORKLOAD_RULES = Path("lab/workload/src/main/resources/io/causeline/workload")
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """
-Promise (CHANGELOG.md, Upgrading from 0.5.0): agents of 0.5.0 work with the new monitors, and "their
-collections are unreadable". What is unreadable "is never taken for a non-match" (docs/language.md).
+Promise (docs/recording.md): an agent of another protocol gives a gap, and so no wrong verdict.
 
 An application still has the agent of 0.5.0. Its messages name one shipment in `id` and more in
 `others`, so the rules say `Ack(id: s) or ... Ack(others[]: s)`. Twenty correct releases must give no
@@ -60,7 +59,7 @@ silent = [
     if key not in told
     and not any(one.get("s", key) == key for gap in near for one in gap.get("keys") or [{}])
 ]
-if not told:
+if CONTROL and not told:
     give_up("not even the plain field's violations were reported")
 print(
     f"{len(false)} of 20 correct releases were reported, and {len(silent)} of 20 unpaid loads have"

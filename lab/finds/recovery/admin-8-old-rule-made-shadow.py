@@ -47,15 +47,17 @@ def told(closed: bool) -> set[str]:
 
 
 with FerryRig() as rig:
-    present = rig.program
+    present = rig.program, rig.home
     rig.options = ["--webhook", f"http://127.0.0.1:{PORT + 50}/"]
     if not CONTROL:
         rig.use_release("0.5.0")
     rig.begin(NOT_CANCELLED)
+    rig.ferry.exit()
     rig.stop()
-    rig.program = present
+    rig.program, rig.home = present
     rig.start()
     rig.require_ready()
+    rig.start_ferry()
     rig.settle(5)
     rig.run("off", "node", "ferry")
     opened = wait_for(lambda: told(closed=False), 30) or give_up("the open gap was not posted")

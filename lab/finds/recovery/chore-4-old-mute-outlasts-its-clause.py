@@ -28,10 +28,7 @@ with MuteRig(1) as rig:
     rig.start_harbour()
     rig.report_of("test", "ship")
     rig.mark("mute", rig.get(0, "groups")[0]["id"])
-    rig.stop()
-    rig.program, rig.home = present
-    rig.start()
-    rig.require_ready()
+    rig.upgrade(present)
     rig.run("rules", "apply", rig.file("real.rules", RULE % "!="))
     triage = rig.report_of("real", "ship").get("triage")
 print("The real order's report", f"is {triage}" if triage else "alerts")

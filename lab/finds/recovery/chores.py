@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from pathlib import Path
 from typing import NoReturn
 
 from harness.api import Json
@@ -63,6 +64,15 @@ class MuteRig(StepsRig):
         self.harbour = App("harbour", command, self.work / "harbour.out")
         self.programs.append(self.harbour)
         self.harbour.wait_for("ready")
+
+    def upgrade(self, present: tuple[str, Path]) -> None:
+        """Follows the changelog: the monitors get the present release, and so does the application."""
+        self.harbour.exit()
+        self.stop()
+        self.program, self.home = present
+        self.start()
+        self.require_ready()
+        self.start_harbour()
 
     def report_of(self, order: str, steps: str) -> Json:
         self.require_checked(time.time() + 5)

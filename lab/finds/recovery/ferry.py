@@ -24,6 +24,9 @@ class FerryRig(Rig):
         self.require_ready()
         if self.apply(rules).returncode:
             give_up("the rules were refused")
+        self.start_ferry()
+
+    def start_ferry(self) -> None:
         self.ferry = App("ferry", [*self.java("ferry", ""), "Ferry"], self.work / "ferry.out")
         self.programs.append(self.ferry)
         self.ferry.wait_for("READY")

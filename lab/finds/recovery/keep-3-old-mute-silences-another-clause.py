@@ -29,6 +29,13 @@ def rules(*swapped: str) -> str:
     return "".join(RULE % (it, PAID + WEIGHED if it in swapped else WEIGHED + PAID) for it in NAMES)
 
 
+def start_harbour() -> App:
+    harbour = App("harbour", [*rig.java("harbour", ""), "Harbour"], rig.work / "harbour.out")
+    rig.programs.append(harbour)
+    harbour.wait_for("ready")
+    return harbour
+
+
 def ship(job: str, reports: int) -> None:
     rig.require_checked(time.time() + 5)
     app.tell(f"job {job} ship")
@@ -47,18 +54,18 @@ with StepsRig(1) as rig:
         rig.use_release("0.6.0")
     rig.begin(rules())
     javac(rig.libraries, rig.work / "classes", FINDS / "clients/Harbour.java")
-    app = App("harbour", [*rig.java("harbour", ""), "Harbour"], rig.work / "harbour.out")
-    rig.programs.append(app)
-    app.wait_for("ready")
+    app = start_harbour()
     ship("unweighed pay", len(NAMES))
     groups = {it["rule"]: it["id"] for it in rig.get(0, "groups")}
     mute(EARLY, "7d")
     mute(RENEWED, "7d")
     rig.apply(rules(EARLY))
+    app.exit()
     rig.stop()
     rig.program, rig.home = present
     rig.start()
     rig.require_ready()
+    app = start_harbour()
     rig.apply(rules(*NAMES))
     mute(RENEWED, "30d")
     mute(LATE, "30d")

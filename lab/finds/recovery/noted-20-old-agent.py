@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An agent of 0.6.0 passes for complete, though it has every bug that was fixed since.
+"""An agent of 0.6.0 must not pass for complete, since it has every bug that was fixed since.
 
 It runs the case of admitted-4, whose sends that agent neither records nor declares as lost.
 Each verdict must be right or under a gap. CONTROL=1 uses the present agent.

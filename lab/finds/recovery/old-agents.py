@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """
 A JVM runs under the agent of each release named (all earlier ones unless given), beside present monitors.
-Either it is checked, or it says that it was refused and lies under a gap. Its application runs on in both cases.
+It must say that it was refused, and lie under a gap. Its application runs on.
 OLD_010, OLD_020 and so on may name built checkouts.
 """
 
@@ -12,8 +12,6 @@ import time
 
 from harness.builds import RELEASES, build_release
 from harness.setups.upkeep import PAID, Rig
-
-TOO_OLD = ("0.1.0", "0.2.0")
 
 
 def check(rig: Rig, name: str, first: int) -> list[str]:
@@ -31,8 +29,8 @@ def check(rig: Rig, name: str, first: int) -> list[str]:
         "the application did not run on": len(app.flows()) > flows and app.process.returncode == 0,
         "a report is false": not result["false"],
         "a violation has neither a report nor a gap": not result["silent"],
-        "nothing was judged": result["under a gap" if name in TOO_OLD else "reported"] > 0,
-        "the refusal is wrong or missing": bool(refusals) == (name in TOO_OLD),
+        "nothing was judged": result["under a gap"] > 0,
+        "it was not refused": bool(refusals) and not result["reported"],
     }
     return [fault for fault, met in demands.items() if not met]
 
@@ -45,5 +43,5 @@ with Rig() as rig:
     faults = {name: check(rig, name, 10_000 * (at + 1)) for at, name in enumerate(names)}
     rig.run("gaps")
 for name, own in faults.items():
-    print(f"{name}:", "; ".join(own) or ("refused under a gap" if name in TOO_OLD else "checked"))
+    print(f"{name}:", "; ".join(own) or "refused under a gap")
 sys.exit(1 if any(faults.values()) else 0)

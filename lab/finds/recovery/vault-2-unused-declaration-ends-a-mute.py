@@ -36,10 +36,7 @@ with MuteRig(1) as rig:
     for state in "off", "on":
         if rig.run(state, "rule", "paid").returncode:
             give_up("the switch was refused")
-    rig.stop()
-    rig.program, rig.home = present
-    rig.start()
-    rig.require_ready()
+    rig.upgrade(present)
     triage = rig.report_of("second", "ship").get("triage")
     rig.run("reports", "--groups")
     if [it["id"] for it in rig.get(0, "groups")] != [group]:

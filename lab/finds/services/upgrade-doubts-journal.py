@@ -2,18 +2,16 @@
 """The only JVM has its agent. It books ten orders a second, and recovers each 40 s later. All monitors are stopped
 for 20 s, as for an upgrade. No gap may then speak of a JVM that is not monitored.
 
-With OLD_030, a built checkout of 0.3.0, they begin as that release. CONTROL=1 stops no monitor.
+CONTROL=1 stops no monitor.
 """
 
-import os
-import subprocess
 import sys
 import threading
 import time
 
 sys.dont_write_bytecode = True
 from harness import stores
-from harness.script import CONTROL, give_up, instant
+from harness.script import CONTROL, instant
 from harness.setups.fleet import FleetRun
 
 RULES = """
@@ -35,18 +33,7 @@ def load(shop):
             shop.tell(f"{key} Hop@Summary:{key} Release@own:dock")
 
 
-class UpgradedRun(FleetRun):
-    program = os.environ.get("OLD_030", ".") + "/causeline"
-
-    def causeline(self, *arguments):
-        command = [self.program, *map(str, arguments), "--dir", self.work / "cluster"]
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
-        if done.returncode:
-            give_up(f"causeline {arguments[0]} failed\n{done.stdout}{done.stderr}")
-        return done.stdout
-
-
-with UpgradedRun(RULES) as run:
+with FleetRun(RULES) as run:
     shop = stores.start(run, "shop", 0)
     time.sleep(4)
     threading.Thread(target=load, args=(shop,), daemon=True).start()
@@ -54,7 +41,6 @@ with UpgradedRun(RULES) as run:
     if not CONTROL:
         run.causeline("down")
         time.sleep(20)
-        run.program = "./causeline"
         run.causeline("up")
     back = time.time()
     time.sleep(70)

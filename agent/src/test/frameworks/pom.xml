@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.causeline</groupId>
   <artifactId>causeline-agent-test-framework</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>The test applications' jars for one framework. agent/matrix sets group, product, release, http and aeron.</description>
   <dependencies>

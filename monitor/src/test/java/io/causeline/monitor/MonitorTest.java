@@ -250,7 +250,7 @@ class MonitorTest extends WithMonitors {
     ApiClient client = start(1);
     client.applyRules("test.rules", RULES);
     byte[] hello = AgentMessages.encode(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0));
-    hello[10] = 2; // The protocol's version.
+    hello[10] = 3; // The protocol of 0.3.0 to 0.7.0.
 
     eventually()
         .until(
@@ -258,7 +258,7 @@ class MonitorTest extends WithMonitors {
                 ask(addresses.get(0).agentPort(), Access.AGENT, hello)
                         instanceof AgentMessage.Refused
                     && !client.gaps().isEmpty());
-    assertThat(client.gaps()).anyMatch(gap -> gap.reason().contains("speaks protocol 2"));
+    assertThat(client.gaps()).anyMatch(gap -> gap.reason().contains("speaks protocol 3"));
   }
 
   @Test

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
 
 /** Damaged input is either read or refused by name. Any other exception fails these tests. */
@@ -62,27 +61,6 @@ class DecoderFuzzTest {
           .usingRecursiveComparison()
           .isEqualTo(message);
     }
-  }
-
-  @Test
-  void aDeflatedBatchComesBackWholeAndOneThatWouldBeHugeIsRefused() throws IOException {
-    byte[] largest = new byte[32 << 10];
-    largest[7] = 7;
-    assertThat(((AgentMessage.Batch) AgentMessages.decode(11, deflated(largest))).bytes())
-        .isEqualTo(largest);
-
-    assertThatExceptionOfType(ProtocolException.class)
-        .isThrownBy(() -> AgentMessages.decode(11, deflated(new byte[1 << 20])))
-        .withMessageContaining("too large");
-  }
-
-  /** As agents of 0.5.0 send a batch. */
-  private static byte[] deflated(byte[] batch) {
-    Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-    deflater.setInput(batch);
-    deflater.finish();
-    byte[] body = new byte[10_000];
-    return Arrays.copyOf(body, deflater.deflate(body));
   }
 
   @Test

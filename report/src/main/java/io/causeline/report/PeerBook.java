@@ -77,7 +77,7 @@ public final class PeerBook {
         keep(peer.without(node, change.at()), change.at(), entry);
       }
     }
-    // An agent of 0.6.0 tells no changes, and batches with changes can be lost.
+    // Batches with changes can be lost.
     String least = news.least();
     if (!least.isEmpty() && news.changes().stream().noneMatch(it -> it.peer().equals(least))) {
       meet(least, node, news.at(), entry);

@@ -61,8 +61,6 @@ public final class FinishedBatch {
     BatchHeader old = BatchHeader.read(in);
     ByteWriter out = new ByteWriter(batch.length + Integer.BYTES);
     change.apply(old).write(out);
-    // It keeps its format, since an earlier release may have left it in a spool.
-    out.bytes()[0] = batch[0];
     return out.raw(batch, in.position(), in.remaining()).toArray();
   }
 

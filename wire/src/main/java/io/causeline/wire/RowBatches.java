@@ -1,8 +1,8 @@
 package io.causeline.wire;
 
 /**
- * Converts batches of formats 2 to 4, which old archives hold and agents of 0.5.0 send. They have
- * one row for each record. Numbers are varints, and "back" is a distance in the node's sequence.
+ * Converts batches of formats 2 to 4, which old archives hold. They have one row for each record.
+ * Numbers are varints, and "back" is a distance in the node's sequence.
  *
  * <pre>
  * byte      kind (4 bits), on a strand, step follows, how to find the previous record (2 bits)

@@ -90,7 +90,7 @@ final class ShipperCommand {
     if (limit == null) {
       return;
     }
-    // The saved node's 3 MB come out of the margins, so a limit that served 0.5.0 still does.
+    // The saved node's 3 MB come out of the margins.
     long needed =
         PROCESS_BYTES + config.spoolBytes() + SegmentFile.segmentBytes(config.ringRecords());
     long spare =

@@ -73,10 +73,7 @@ public sealed interface AgentMessage {
       return node == 0 ? micros : 0;
     }
 
-    /**
-     * The time by the agent's own count. It lies decades back if the agent has none, or is of a
-     * release before 0.5.0.
-     */
+    /** The time by the agent's own count. It lies decades back if the agent has none. */
     public long time() {
       return node == 0 ? 0 : micros;
     }

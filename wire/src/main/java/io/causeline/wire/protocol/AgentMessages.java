@@ -11,10 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.zip.DataFormatException;
-import java.util.zip.Inflater;
 
 /**
  * Encodes {@link AgentMessage}s: a big-endian length of four bytes, then a body of that length,
@@ -22,7 +19,12 @@ import java.util.zip.Inflater;
  * version and the release.
  */
 public final class AgentMessages {
-  public static final int VERSION = 3;
+  /**
+   * Monitors take agents of this version only. Raise it also when a release corrects what agents
+   * record: an older agent cannot declare what it does not know that it misses.
+   */
+  public static final int VERSION = 4;
+
   public static final int LENGTH_BYTES = 4;
   public static final int MAX_BODY_BYTES = 4 << 20;
 
@@ -37,12 +39,8 @@ public final class AgentMessages {
   private static final int PONG = 8;
   private static final int GOODBYE = 9;
   private static final int RESEND = 10;
-  private static final int DEFLATED_BATCH = 11;
   private static final int SEEN = 12;
   private static final int MEMBERS = 13;
-
-  /** Only agents of 0.5.0 deflate their batches, and none that is larger. */
-  private static final int DEFLATED_BYTES_MAX = 32 << 10;
 
   /** A hello from an agent that this release cannot serve. */
   public static final class OtherVersion extends ProtocolException {
@@ -146,15 +144,9 @@ public final class AgentMessages {
       out.writeLong(hello.micros());
       out.writeInt(hello.planVersion());
       out.writeLong(hello.earlierToken());
-      if (!hello.origin().isEmpty() || hello.planAppliedAt() != 0 || hello.bringsRemains()) {
-        out.writeUTF(hello.origin());
-      }
-      if (hello.planAppliedAt() != 0 || hello.bringsRemains()) {
-        out.writeLong(hello.planAppliedAt());
-      }
-      if (hello.bringsRemains()) {
-        out.writeBoolean(true);
-      }
+      out.writeUTF(hello.origin());
+      out.writeLong(hello.planAppliedAt());
+      out.writeBoolean(hello.bringsRemains());
     } else if (message instanceof AgentMessage.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
@@ -194,7 +186,6 @@ public final class AgentMessages {
     int type = in.readUnsignedByte();
     return switch (type) {
       case BATCH -> new AgentMessage.Batch(rest(in));
-      case DEFLATED_BATCH -> new AgentMessage.Batch(inflate(rest(in)));
       case SEEN -> new AgentMessage.Seen(rest(in));
       case ACK -> new AgentMessage.Ack(in.readLong());
       case RESEND -> new AgentMessage.Resend(in.readLong());
@@ -228,23 +219,6 @@ public final class AgentMessages {
     return bytes;
   }
 
-  private static byte[] inflate(byte[] deflated) throws ProtocolException {
-    Inflater inflater = new Inflater();
-    try {
-      inflater.setInput(deflated);
-      byte[] batch = new byte[DEFLATED_BYTES_MAX + 1];
-      int length = inflater.inflate(batch);
-      if (!inflater.finished() || inflater.getRemaining() > 0) {
-        throw new ProtocolException("a deflated batch is cut short or too large");
-      }
-      return Arrays.copyOf(batch, length);
-    } catch (DataFormatException e) {
-      throw new ProtocolException("a deflated batch is malformed: " + e.getMessage());
-    } finally {
-      inflater.end();
-    }
-  }
-
   private static AgentMessage.Hello readHello(DataInputStream in) throws IOException {
     if (in.readInt() != MAGIC) {
       throw new ProtocolException("the peer is not a Causeline agent");
@@ -267,9 +241,9 @@ public final class AgentMessages {
         in.readLong(),
         in.readInt(),
         in.readLong(),
-        in.available() > 0 ? in.readUTF() : "",
-        in.available() > 0 ? in.readLong() : 0,
-        in.available() > 0 && in.readBoolean());
+        in.readUTF(),
+        in.readLong(),
+        in.readBoolean());
   }
 
   private static AgentMessage.Reason readReason(DataInputStream in) throws IOException {

@@ -89,6 +89,10 @@ abstract class LeftFile implements Closeable {
     return path.resolveSibling(path.getFileName() + "." + mark.name().toLowerCase(Locale.ROOT));
   }
 
+  void warnOfAnotherRelease() {
+    Log.warn(path + " is of an older release, so its records are left out under a gap");
+  }
+
   void delete() throws IOException {
     try {
       Files.deleteIfExists(path);

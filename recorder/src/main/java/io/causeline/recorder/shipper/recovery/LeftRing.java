@@ -44,8 +44,12 @@ final class LeftRing extends LeftFile {
     return first;
   }
 
-  /** Only for a file that is locked. Null if it is cut too short to hold any batch. */
+  /** Only for a file that is locked. Null if it holds no batch that may be sent. */
   @Nullable KilledSegment segment(SavedNode.Heading heading, KeyedHash key) throws IOException {
+    if (!heading.isOfThisProtocol()) {
+      warnOfAnotherRelease();
+      return null;
+    }
     int records = heading.ringRecords();
     if (heading.isOfThisRelease()
         && channel.size() == SegmentFile.bytes(records)
@@ -56,7 +60,7 @@ final class LeftRing extends LeftFile {
       return null;
     }
     ByteBuffer saved = channel.map(FileChannel.MapMode.READ_ONLY, 0, SavedNode.bytes(records));
-    return new KilledSegment(SavedNode.batchesIn(saved, heading));
+    return new KilledSegment(SavedNode.batchesIn(saved, records));
   }
 
   /** A power loss leaves a disk with pages of different ages, and slots have no checksum. */

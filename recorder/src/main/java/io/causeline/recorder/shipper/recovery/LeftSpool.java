@@ -67,6 +67,10 @@ public class LeftSpool extends LeftFile {
    * confirmed their times, so they are as far off as the dead node's clock would be now.
    */
   public Reader batchesOf(Identity node, MeasuredClock measured) throws IOException {
+    if (isOfAnotherProtocol()) {
+      warnOfAnotherRelease();
+      return () -> null;
+    }
     Label label = label();
     boolean sameClock = label != null && !Boot.isAnother(label.boot());
     long behind = sameClock ? 0 : behindByWallClocks(node, measured);
@@ -80,6 +84,14 @@ public class LeftSpool extends LeftFile {
       long error = sameClock ? measured.errorOf(local / 1000 + kept.ahead, local) : behind;
       return FinishedBatch.withClockError(kept.batch, (int) Math.min(Integer.MAX_VALUE / 2, error));
     };
+  }
+
+  boolean isOfAnotherProtocol() throws IOException {
+    byte[] next = afterLabel().readNBytes(Integer.BYTES);
+    int mark = next.length == Integer.BYTES ? ByteBuffer.wrap(next).getInt() : 0;
+    return label() != null
+        && mark != SpoolFile.BATCH_MARK
+        && mark >> 8 == SpoolFile.BATCH_MARK >> 8;
   }
 
   /**
@@ -116,18 +128,17 @@ public class LeftSpool extends LeftFile {
   }
 
   private static @Nullable Kept batchHere(DataInputStream in, Identity node) throws IOException {
-    byte[] latest = frame(in, SpoolFile.BATCH_MARK, ~node.token());
-    byte[] body = latest != null ? latest : frame(in, SpoolFile.FRAME_MARK, node.token());
+    byte[] body = frame(in, SpoolFile.BATCH_MARK, ~node.token());
     if (body == null) {
       return null;
     }
     ByteBuffer clocks = ByteBuffer.wrap(body);
     long ahead = clocks.getLong();
-    long aheadOfWall = latest != null ? clocks.getLong() : Long.MAX_VALUE;
+    long aheadOfWall = clocks.getLong();
     return new Kept(ahead, aheadOfWall, Arrays.copyOfRange(body, clocks.position(), body.length));
   }
 
-  final void warnOfDamage() {
+  private void warnOfDamage() {
     Log.warn(path + " is damaged, and the records that it has lost are a gap");
   }
 

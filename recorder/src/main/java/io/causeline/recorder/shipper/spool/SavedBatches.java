@@ -32,11 +32,7 @@ public final class SavedBatches {
   private final ByteBuffer bytes;
   private final int capacity;
 
-  /** False only for the entries of 0.6.0, which are never added to. */
-  private final boolean hasChecksums;
-
-  SavedBatches(ByteBuffer bytes, boolean hasChecksums) {
-    this.hasChecksums = hasChecksums;
+  SavedBatches(ByteBuffer bytes) {
     this.bytes = bytes;
     capacity = bytes.capacity() - CIRCLE;
   }
@@ -69,21 +65,20 @@ public final class SavedBatches {
   /** Those that are whole, with the oldest first. */
   public List<Entry> all() {
     List<Entry> entries = new ArrayList<>();
-    int headBytes = hasChecksums ? ENTRY_HEAD : ENTRY_HEAD - Integer.BYTES;
     long end = bytes.getLong(END);
     long at = Math.max(0, Math.max(bytes.getLong(START), end - capacity));
     while (at < end) {
       ByteBuffer head = headAt(at);
       int length = head.getInt();
       long position = head.getLong();
-      long next = at + headBytes + length;
-      byte[] batch = length > 0 && next <= end ? get(at + headBytes, length) : null;
+      long next = at + ENTRY_HEAD + length;
+      byte[] batch = length > 0 && next <= end ? get(at + ENTRY_HEAD, length) : null;
       // The sum covers the entry's place, so that none from an earlier lap passes.
-      if (batch != null && (!hasChecksums || head.getInt() == Checksum.of(at ^ position, batch))) {
+      if (batch != null && head.getInt() == Checksum.of(at ^ position, batch)) {
         entries.add(new Entry(batch, position, next == end));
         at = next;
       } else {
-        at = hasChecksums ? at + 1 : end;
+        at++;
       }
     }
     return entries;

@@ -10,6 +10,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Release;
 import io.causeline.wire.WireException;
+import io.causeline.wire.protocol.AgentMessages;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class SavedNode {
   public static final int HEADING_BYTES = 6 << 10;
 
-  private static final int LAYOUT = 2;
+  /** It rises with the protocol, since batches that an agent of another recorded are not sent. */
+  private static final int LAYOUT = AgentMessages.VERSION;
 
   /** That of 0.6.0, which has no checksums, and does not say where its spool is. */
   private static final int UNCHECKED_LAYOUT = 1;
@@ -66,6 +68,10 @@ public final class SavedNode {
     public boolean isOfThisRelease() {
       return format == FORMAT;
     }
+
+    public boolean isOfThisProtocol() {
+      return layoutOf(format) == LAYOUT;
+    }
   }
 
   /** An assignment, and by their numbers the encoded {@link Definition}s of its readings. */
@@ -87,17 +93,13 @@ public final class SavedNode {
     int records = Math.max(RECORDS_MIN, ringRecords);
     readingsCapacity = records * READINGS_BYTES_PER_RECORD - HEADING_BYTES;
     tablesCapacity = records * TABLES_BYTES_PER_RECORD;
-    batches = batchesIn(bytes, ringRecords, LAYOUT);
+    batches = batchesIn(bytes, ringRecords);
   }
 
-  /** Any release can ship these. */
-  public static SavedBatches batchesIn(ByteBuffer bytes, Heading heading) {
-    return batchesIn(bytes, heading.ringRecords, layoutOf(heading.format));
-  }
-
-  private static SavedBatches batchesIn(ByteBuffer bytes, int ringRecords, int layout) {
+  /** Any release of the same protocol can ship these. */
+  public static SavedBatches batchesIn(ByteBuffer bytes, int ringRecords) {
     int length = Math.max(RECORDS_MIN, ringRecords) * BATCH_BYTES_PER_RECORD;
-    return new SavedBatches(bytes.slice(bytes(ringRecords) - length, length), layout == LAYOUT);
+    return new SavedBatches(bytes.slice(bytes(ringRecords) - length, length));
   }
 
   private static int layoutOf(long format) {
@@ -199,7 +201,7 @@ public final class SavedNode {
         return new Heading(new Label(node, "", UncheckedSpool.placeOf(node)), in.count(), format);
       }
       byte[] whose = in.blob();
-      if (layoutOf(format) != LAYOUT || in.int64() != Checksum.of(LAYOUT, whose)) {
+      if (layoutOf(format) > LAYOUT || in.int64() != Checksum.of(layoutOf(format), whose)) {
         return null;
       }
       ByteReader checked = new ByteReader(whose);

@@ -10,6 +10,7 @@ import io.causeline.recorder.shipper.Sender;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.recovery.LeftSpool;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.protocol.AgentMessages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -36,7 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Nor are its batches synced: after a power loss, those that fail their checksums are a gap.
  */
 public final class SpoolFile {
-  /** Agents of 0.6.0 pass over such a name. They could not read the file. */
+  /** A name without it is that of a spool of 0.6.0. */
   public static final String PREFIX = "node-";
 
   public static final String NAMES = "*.spool";
@@ -44,16 +45,14 @@ public final class SpoolFile {
   /** It lets a reader find the next frame after damaged bytes. Its last byte is the format. */
   public static final int FRAME_MARK = 0xc5_9d_e1_02;
 
-  /** Batches have this one. Under {@link #FRAME_MARK} they lack the wall clock. */
-  public static final int BATCH_MARK = 0xc5_9d_e1_03;
+  /** Batches have this one, whose last byte is the protocol of the agent that recorded them. */
+  public static final int BATCH_MARK = 0xc5_9d_e1_00 | AgentMessages.VERSION;
 
   public static final int CLOCKS_BYTES = 2 * Long.BYTES;
 
   public static final int FRAME_HEAD = 3 * Integer.BYTES;
 
-  /**
-   * A label's checksum covers this, and a batch's covers its node's token, which format 3 inverts.
-   */
+  /** A label's checksum covers this, and a batch's covers its node's token, inverted. */
   public static final long LABELS_KEY = 0;
 
   /** Closing any channel of a file lifts this process's lock on it, so each is opened only once. */

@@ -18,6 +18,8 @@ import io.causeline.recorder.shipper.spool.Moment;
 import io.causeline.recorder.shipper.spool.SpoolFile;
 import io.causeline.recorder.shipper.spool.SpoolFolder;
 import io.causeline.recorder.shipper.spool.UnheardNote;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
@@ -418,24 +420,46 @@ class DeadNodeSearchTest {
   }
 
   @Test
-  void aSpoolWithNoChecksumsIsReadUpToItsFirstPageOfZeros() throws Exception {
-    boolean damaged = true;
-    for (int page = 1; damaged; page++) {
-      KilledJvm jvm = killed(FEW_BATCHES);
-      Files.delete(jvm.ring);
-      Files.delete(jvm.spool);
-      var frames = new ByteArrayOutputStream();
-      frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "", 0, false)));
-      int steps = 0;
-      for (int batch = 0; batch < FEW_BATCHES; batch++) {
-        frames.write(AgentMessages.encode(new AgentMessage.Batch(jvm.batches.get(batch))));
-        steps += frames.size() <= page * PAGE ? KilledJvm.STEPS_IN_A_BATCH : 0;
-      }
-      Path file = jvm.spool.resolveSibling(UncheckedSpool.placeOf(jvm.node).name());
-      damaged = damage(Files.write(file, frames.toByteArray()), page, (byte) 0);
-      successorOf(jvm).look();
-      assertThat(arrived(jvm)).as("page " + page).isEqualTo(jvm.stepped.subList(0, steps));
+  void aSpoolWithNoChecksumsEndsItsNodeAndNoneOfItsRecordsIsSent() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    Files.delete(jvm.ring);
+    Files.delete(jvm.spool);
+    var frames = new ByteArrayOutputStream();
+    frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "", 0, false)));
+    frames.write(AgentMessages.encode(new AgentMessage.Batch(jvm.batches.get(0))));
+    Path file = jvm.spool.resolveSibling(UncheckedSpool.placeOf(jvm.node).name());
+    Files.write(file, frames.toByteArray());
+
+    Finder finder = successorOf(jvm);
+    finder.look();
+    finder.lookAfter(Duration.ofMinutes(2));
+
+    assertThat(arrived(jvm)).isEmpty();
+    assertThat(hasEnded(jvm)).isTrue();
+  }
+
+  @Test
+  void theFilesOfAnOlderProtocolEndTheirNodeAndNoneOfTheirRecordsIsSent() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    // As 0.7.0 wrote them: a ring of layout 2, and batches under a mark that ends in 3.
+    ByteBuffer ring = ByteBuffer.wrap(Files.readAllBytes(jvm.ring));
+    ring.putInt(4, ring.getInt(4) & ~(-1 << 26) | 2 << 26);
+    int whoseAt = 3 * Long.BYTES;
+    byte[] whose = new ByteReader(ring.array()).reset(ring.array(), whoseAt).blob();
+    ring.put(whoseAt, new ByteWriter().blob(whose).int64(Checksum.of(2, whose)).toArray());
+    Files.write(jvm.ring, ring.array());
+    ByteBuffer spool = ByteBuffer.wrap(Files.readAllBytes(jvm.spool));
+    for (int at = 0; at < spool.limit(); at += SpoolFile.FRAME_HEAD + spool.getInt(at + 4)) {
+      spool.put(at + 3, (byte) (at == 0 ? 2 : 3));
     }
+    Files.write(jvm.spool, spool.array());
+
+    successorOf(jvm).look();
+
+    assertThat(arrived(jvm)).isEmpty();
+    assertThat(hasEnded(jvm)).isTrue();
+    assertThat(jvm.ring).doesNotExist();
+    assertThat(jvm.spool).doesNotExist();
   }
 
   /** A search whose time passes only when it is told to. */
@@ -527,25 +551,6 @@ class DeadNodeSearchTest {
     Arrays.fill(after, from, Math.min(after.length, from + PAGE), filling);
     Files.write(file, after);
     return !Arrays.equals(before, after);
-  }
-
-  @Test
-  void aSpoolOfFormat2ArrivesWhole() throws Exception {
-    KilledJvm jvm = killedByAReboot();
-    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(jvm.spool));
-    file.position(SpoolFile.FRAME_HEAD + file.getInt(Integer.BYTES));
-    for (int number = 0; number < FEW_BATCHES; number++) {
-      byte[] batch = jvm.batches.get(number);
-      byte[] body = ByteBuffer.allocate(Long.BYTES + batch.length).putLong(0).put(batch).array();
-      file.putInt(0xc5_9d_e1_02).putInt(body.length);
-      file.putInt(Checksum.of(jvm.node.token(), body)).put(body);
-    }
-    Files.write(jvm.spool, Arrays.copyOf(file.array(), file.position()));
-    successorOf(jvm).look();
-
-    assertThat(cluster.transcriptOf(jvm.node.node()).headers())
-        .hasSize(FEW_BATCHES)
-        .allMatch(header -> header.clockErrorMicros() < 500_000);
   }
 
   @Test
