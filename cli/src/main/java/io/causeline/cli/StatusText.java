@@ -84,10 +84,25 @@ final class StatusText {
                 Text.count(status.reports(), "report"),
                 Text.count(status.gaps(), "gap"),
                 status.openGaps()));
+    long records = total("recordsCheckedTotal");
+    if (records > 0) {
+      say(
+          "The monitors that are up have read %s in %s"
+              .formatted(
+                  Text.count(total("messagesCheckedTotal"), "message"),
+                  Text.count(records, "record")));
+    }
     if (status.deletedThrough() != null) {
       say("Reports or gaps up to " + status.deletedThrough() + " have been deleted");
     }
     status.off().forEach(target -> say("Switched off: " + name(target)));
+  }
+
+  private long total(String figure) {
+    return status.monitors().stream()
+        .filter(Status.Monitor::up)
+        .mapToLong(monitor -> monitor.figures().getOrDefault(figure, 0).longValue())
+        .sum();
   }
 
   private void monitors() {

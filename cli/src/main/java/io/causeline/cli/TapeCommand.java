@@ -4,7 +4,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "tape",
-    description = "Record a simulated run, and play it at rates that sim cannot reach.",
+    description = "Record a run, and play it at rates that it could not reach.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {TapeRecordCommand.class, TapePlayCommand.class})
+    subcommands = {TapeRecordCommand.class, TapeTapCommand.class, TapeCopyCommand.class, TapePlayCommand.class, TapeVerifyCommand.class})
 final class TapeCommand {}

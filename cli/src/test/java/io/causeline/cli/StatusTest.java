@@ -35,6 +35,24 @@ class StatusTest {
   }
 
   @Test
+  void addsUpTheMessagesAndRecordsOfTheMonitorsThatAreUp() throws IOException {
+    String monitor =
+        """
+        {"name": "m", "up": %b, "state": "checking",
+         "figures": {"messagesCheckedTotal": 100, "recordsCheckedTotal": 240}}
+        """;
+    String json =
+        """
+        {"monitor": "m", "now": "%1$s", "checkedThrough": "%1$s", "off": [], "nodes": [],
+         "rules": [], "monitors": [%2$s, %2$s, %3$s]}
+        """
+            .formatted(ENDED, monitor.formatted(true), monitor.formatted(false));
+
+    assertThat(StatusText.of(Json.MAPPER.readValue(json, Status.class)))
+        .contains("have read 200 messages in 480 records");
+  }
+
+  @Test
   void showsWhatARuleCosts() throws IOException {
     assertThat(StatusText.of(status(ENDED, 0, 1, "exited")))
         .containsPattern("cpu +state +questions\n.* 1.25 s +34 MB +56$");

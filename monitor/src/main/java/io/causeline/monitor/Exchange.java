@@ -103,6 +103,7 @@ public final class Exchange {
     Map<String, Long> figures = around.counters().snapshot();
     figures.putAll(machine.figures());
     figures.put("messagesCheckedTotal", stages.slices.messages());
+    figures.put("recordsCheckedTotal", stages.slices.records());
     figures.put("logBytes", stages.store.bytes());
     figures.put("logSeconds", stages.store.retentionMicros() / 1_000_000);
     figures.put("archiveBytes", stages.old.bytes());

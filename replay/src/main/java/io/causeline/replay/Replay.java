@@ -16,9 +16,21 @@ public final class Replay {
   public static Outcome run(
       Truth truth, RuleSet rules, EngineConfig config, Consumer<Report> onReport) {
     List<String> names = truth.nodes().stream().map(NodeLog::name).toList();
-    LoneEngine engine =
-        new LoneEngine(rules, names, TruthPlayer.startMicros(truth), config, onReport);
-    TruthPlayer.play(truth, rules.capturePlan(LoneEngine.PLAN_VERSION), engine);
+    Consumer<BatchSink> player =
+        sink -> TruthPlayer.play(truth, rules.capturePlan(LoneEngine.PLAN_VERSION), sink);
+    return run(names, TruthPlayer.startMicros(truth), player, rules, config, onReport);
+  }
+
+  /** The same for any batches of these nodes, made under the rules' first plan. */
+  public static Outcome run(
+      List<String> nodeNames,
+      long startMicros,
+      Consumer<BatchSink> player,
+      RuleSet rules,
+      EngineConfig config,
+      Consumer<Report> onReport) {
+    LoneEngine engine = new LoneEngine(rules, nodeNames, startMicros, config, onReport);
+    player.accept(engine);
     return engine.finish();
   }
 }

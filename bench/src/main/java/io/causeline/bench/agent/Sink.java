@@ -2,6 +2,7 @@ package io.causeline.bench.agent;
 
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import io.causeline.simulator.StandIn;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
@@ -45,14 +46,11 @@ public final class Sink implements AutoCloseable {
   public final AtomicLong records = new AtomicLong();
   public final AtomicLong losses = new AtomicLong();
 
-  /** Like a stopped process: connections are accepted, and nothing is read. */
+  /** Like a stopped process: connections are accepted, and at most one message of each is read. */
   public volatile boolean stalled;
 
   private final ServerSocket server;
-  private final AgentMessage.Plan plan;
-  private final Map<Long, Integer> nodes = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> nextBatches = new ConcurrentHashMap<>();
-  private final AtomicInteger lastNode = new AtomicInteger();
+  private final StandIn standIn;
 
   Sink() throws IOException, RuleException {
     this(new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
@@ -66,20 +64,11 @@ public final class Sink implements AutoCloseable {
       parameters.setUseCipherSuitesOrder(false);
       secure.setSSLParameters(parameters);
     }
-    plan =
-        new AgentMessage.Plan(
-            RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false, 0);
-    inBackground(
-        () -> {
-          while (true) {
-            Socket socket = server.accept();
-            inBackground(() -> serve(socket));
-          }
-        });
+    standIn = new StandIn(server, RuleCompiler.compile("bench", RULES).capturePlan(1), this::note);
   }
 
   public String address() {
-    return "127.0.0.1:" + server.getLocalPort();
+    return standIn.address();
   }
 
   void resetCounts() {
@@ -90,66 +79,18 @@ public final class Sink implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    server.close();
+    standIn.close();
   }
 
-  private void serve(Socket socket) throws IOException {
-    try (socket) {
-      socket.setTcpNoDelay(true);
-      var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      long token = ((AgentMessage.Hello) next(in)).token();
-      int node = nodes.computeIfAbsent(token, unused -> lastNode.incrementAndGet());
-      long wanted = nextBatches.getOrDefault(node, 0L);
-      send(socket, new AgentMessage.Welcome(1, node, now(), 0, wanted, List.of(address())));
-      send(socket, plan);
-      for (AgentMessage message = next(in);
-          !(message instanceof AgentMessage.Goodbye);
-          message = next(in)) {
-        if (message instanceof AgentMessage.Ping ping) {
-          send(socket, new AgentMessage.Pong(ping.nonce(), now(), 0));
-        } else if (message instanceof AgentMessage.Batch batch) {
-          BatchHeader header = BatchHeader.read(batch.bytes());
-          records.addAndGet(header.records());
-          losses.addAndGet(header.notices().stream().filter(Notice.Loss.class::isInstance).count());
-          nextBatches.put(node, header.number() + 1);
-          send(socket, new AgentMessage.Ack(header.number()));
-        }
-      }
-    }
-  }
-
-  private AgentMessage next(DataInputStream in) throws IOException {
+  private void note(String name, AgentMessage message, int length) {
     while (stalled && !server.isClosed()) {
       LockSupport.parkNanos(100_000_000);
     }
-    int length = AgentMessages.checkLength(in.readInt());
-    bytes.addAndGet(AgentMessages.LENGTH_BYTES + length);
-    return AgentMessages.decode(in.readNBytes(length));
-  }
-
-  private static void send(Socket socket, AgentMessage message) throws IOException {
-    socket.getOutputStream().write(AgentMessages.encode(message));
-  }
-
-  private static long now() {
-    return 1_800_000_000_000_000L + System.nanoTime() / 1000;
-  }
-
-  private interface Task {
-    void run() throws IOException;
-  }
-
-  private static void inBackground(Task task) {
-    Thread thread =
-        new Thread(
-            () -> {
-              try {
-                task.run();
-              } catch (IOException closed) {
-                // The application has ended, or the sink has.
-              }
-            });
-    thread.setDaemon(true);
-    thread.start();
+    bytes.addAndGet(length);
+    if (message instanceof AgentMessage.Batch batch) {
+      BatchHeader header = BatchHeader.read(batch.bytes());
+      records.addAndGet(header.records());
+      losses.addAndGet(header.notices().stream().filter(Notice.Loss.class::isInstance).count());
+    }
   }
 }

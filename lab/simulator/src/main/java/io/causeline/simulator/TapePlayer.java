@@ -35,8 +35,13 @@ public final class TapePlayer implements AutoCloseable {
     }
   }
 
+  /** If a tape has this file, it can start only at the cluster time that is written there. */
+  public static Path startFile(Path folder) {
+    return folder.resolve("start");
+  }
+
   /**
-   * Joins the cluster, and has the tape start in about a second.
+   * Joins the cluster, and has the tape start in about a second, or at its own time.
    *
    * @param truth a new folder. It gets links to the tape's logs, and a clock that shows the tape's
    *     time, by which a watcher measures delays
@@ -57,11 +62,15 @@ public final class TapePlayer implements AutoCloseable {
               sender, config.apply(Node.name(node)), tracks.get(node), Worker.PLAN_LIMIT));
     }
     PlayedNode latest = nodes.get(nodes.size() - 1);
-    long start = Slices.firstMicro(Slices.of(latest.clusterTime() + NOTICE_MICROS));
+    Path fixed = startFile(tape.folder());
+    long start =
+        Files.exists(fixed)
+            ? Long.parseLong(Files.readString(fixed))
+            : Slices.firstMicro(Slices.of(latest.clusterTime() + NOTICE_MICROS));
     nodes.forEach(node -> node.startAt(start));
     var unused = TruthClock.local(truth, () -> latest.clusterTime() - start + Tape.START_MICROS);
     long length = Duration.ofSeconds(tape.messagesBySecond().size()).toNanos();
-    endNanos = System.nanoTime() + NOTICE_MICROS * 1_000 + length;
+    endNanos = System.nanoTime() + (start - latest.clusterTime()) * 1_000 + length;
     cpuAtStart = cpu();
   }
 

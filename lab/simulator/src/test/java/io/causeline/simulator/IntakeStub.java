@@ -19,52 +19,26 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class IntakeStub implements AutoCloseable {
   final Set<String> exited = ConcurrentHashMap.newKeySet();
 
-  private final ServerSocket server = new ServerSocket(0, 500, InetAddress.getLoopbackAddress());
-  private final AtomicInteger lastNode = new AtomicInteger();
-  private final CapturePlan plan;
+  private final StandIn standIn;
 
   IntakeStub(CapturePlan plan) throws IOException {
-    this.plan = plan;
-    new Thread(this::serve).start();
+    standIn =
+        new StandIn(
+            new ServerSocket(0, 500, InetAddress.getLoopbackAddress()),
+            plan,
+            (name, message, bytes) -> {
+              if (message instanceof AgentMessage.Goodbye) {
+                exited.add(name);
+              }
+            });
   }
 
   List<String> addresses() {
-    return List.of("127.0.0.1:" + server.getLocalPort());
+    return List.of(standIn.address());
   }
 
   @Override
   public void close() throws IOException {
-    server.close();
-  }
-
-  private void serve() {
-    try (Socket socket = server.accept()) {
-      new Thread(this::serve).start();
-      var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      AgentMessage.Hello hello = (AgentMessage.Hello) AgentMessages.read(in);
-      int node = hello.node() != 0 ? hello.node() : lastNode.incrementAndGet();
-      send(socket, new AgentMessage.Welcome(1, node, now(), 0, hello.oldestBatch(), addresses()));
-      send(socket, new AgentMessage.Plan(plan.encode(), false, 0));
-      for (AgentMessage message = AgentMessages.read(in);
-          !(message instanceof AgentMessage.Goodbye);
-          message = AgentMessages.read(in)) {
-        if (message instanceof AgentMessage.Ping ping) {
-          send(socket, new AgentMessage.Pong(ping.nonce(), now(), 0));
-        } else if (message instanceof AgentMessage.Batch batch) {
-          send(socket, new AgentMessage.Ack(BatchHeader.read(batch.bytes()).number()));
-        }
-      }
-      exited.add(hello.name());
-    } catch (IOException closed) {
-      // The node was killed, or the test is over.
-    }
-  }
-
-  private static void send(Socket socket, AgentMessage message) throws IOException {
-    socket.getOutputStream().write(AgentMessages.encode(message));
-  }
-
-  private static long now() {
-    return 1_800_000_000_000_000L + System.nanoTime() / 1_000;
+    standIn.close();
   }
 }

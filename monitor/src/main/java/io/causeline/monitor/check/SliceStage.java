@@ -19,7 +19,9 @@ public final class SliceStage {
   private final Mailbox mailbox;
   private @Nullable SliceOwner owner;
   private long earlierMessages;
+  private long earlierRecords;
   private volatile long messages;
+  private volatile long records;
 
   public SliceStage(
       Surroundings around,
@@ -45,6 +47,11 @@ public final class SliceStage {
     return messages;
   }
 
+  /** How many records this process has linked. Any thread may ask. */
+  public long records() {
+    return records;
+  }
+
   /** Takes one turn, and returns the microseconds until the next is due. */
   public long tick() {
     Situation situation = situations.now();
@@ -56,6 +63,7 @@ public final class SliceStage {
       mailbox.drainTo(owner::receive);
       boolean more = owner.tick(situation);
       messages = earlierMessages + owner.messages();
+      records = earlierRecords + owner.records();
       if (more) {
         return 0;
       }
@@ -67,6 +75,7 @@ public final class SliceStage {
       // Whatever it was, the engine may have stopped between two steps that belong together.
       owner = null;
       earlierMessages = messages;
+      earlierRecords = records;
       around.counters().add(Counters.Count.ENGINE_RESTARTS);
       around.counters().bug(failure);
       return situations.microsToNextTurn();
