@@ -24,7 +24,8 @@ final class ClusterClaims {
   private ClusterClaims() {}
 
   /** Waits for checking to pass the log's end. The folder has what watchers saw. */
-  static Claims fetch(ApiClient client, Path truth, long logEnd, long waitSeconds) throws IOException, InterruptedException {
+  static Claims fetch(ApiClient client, Path truth, long logEnd, long waitSeconds)
+      throws IOException, InterruptedException {
     System.err.println("Fetching reports and gaps");
     var compactor = new Compactor();
     List<Sighting> sightings = Sighting.readAll(truth, compactor);

@@ -74,7 +74,10 @@ final class CopyClaims {
   }
 
   private List<Report> reports(List<Report> ofAll) {
-    return ofAll.parallelStream().filter(this::owns).map(it -> translated(it, Report.class)).toList();
+    return ofAll.parallelStream()
+        .filter(this::owns)
+        .map(it -> translated(it, Report.class))
+        .toList();
   }
 
   /** The watcher's clock showed the tape's time, which is ahead of the log's by the shift. */
@@ -134,7 +137,9 @@ final class CopyClaims {
     try {
       String json = Json.MAPPER.writeValueAsString(claim);
       json = UUID.matcher(json).replaceAll(this::recordedId);
-      json = NODE.matcher(json).replaceAll(node -> names.getOrDefault(node.group(), "other " + node.group()));
+      json =
+          NODE.matcher(json)
+              .replaceAll(node -> names.getOrDefault(node.group(), "other " + node.group()));
       return Json.MAPPER.readValue(json, type);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);

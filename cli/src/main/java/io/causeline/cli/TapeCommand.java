@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
     name = "tape",
     description = "Record a run, and play it at rates that it could not reach.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {TapeRecordCommand.class, TapeTapCommand.class, TapeCopyCommand.class, TapePlayCommand.class, TapeVerifyCommand.class})
+    subcommands = {
+      TapeRecordCommand.class,
+      TapeTapCommand.class,
+      TapeCopyCommand.class,
+      TapePlayCommand.class,
+      TapeVerifyCommand.class
+    })
 final class TapeCommand {}

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "copy",
     showDefaultValues = true,
-    description = "Make a large tape of many copies of a small one, each with its own nodes and ids.")
+    description =
+        "Make a large tape of many copies of a small one, each with its own nodes and ids.")
 final class TapeCopyCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "TAPE", description = "A run of the lab with --text-ids.")
   Path recorded;
@@ -34,7 +35,8 @@ final class TapeCopyCommand implements Callable<Integer> {
   @Option(
       names = "--start-in",
       paramLabel = "SECONDS",
-      description = "Records of HTTP calls hold clocks, so a tape with those starts at a fixed time: so long from now.")
+      description =
+          "Records of HTTP calls hold clocks, so a tape with those starts at a fixed time: so long from now.")
   long startIn = 300;
 
   @Override
@@ -42,8 +44,15 @@ final class TapeCopyCommand implements Callable<Integer> {
     if (copies < 1 || Files.exists(folder)) {
       throw Refusal.badInput("copies need a new folder, and --copies must be at least 1");
     }
-    Tape tape = TapeCopier.copy(Tape.open(recorded), folder, copies, seed, Instant.now().plusSeconds(startIn));
-    Out.json(Map.of("hasFixedStart", Files.exists(TapePlayer.startFile(folder)), "messagesBySecond", tape.messagesBySecond()));
+    Tape tape =
+        TapeCopier.copy(
+            Tape.open(recorded), folder, copies, seed, Instant.now().plusSeconds(startIn));
+    Out.json(
+        Map.of(
+            "hasFixedStart",
+            Files.exists(TapePlayer.startFile(folder)),
+            "messagesBySecond",
+            tape.messagesBySecond()));
     return Exit.OK;
   }
 }

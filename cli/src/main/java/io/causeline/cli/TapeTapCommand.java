@@ -48,7 +48,8 @@ final class TapeTapCommand implements Callable<Integer> {
       throw Refusal.badInput("a tape has no cluster's key, so its rules cannot hash anything");
     }
     try (var tap = new Tap(folder, nodes, text, plan, port)) {
-      Out.line(new AgentFlag(Home.agentJar(), List.of(MonitorAddress.parse(tap.address()))).toString());
+      Out.line(
+          new AgentFlag(Home.agentJar(), List.of(MonitorAddress.parse(tap.address()))).toString());
       Out.json(TapeFigures.of(tap.finish()));
     }
     return Exit.OK;

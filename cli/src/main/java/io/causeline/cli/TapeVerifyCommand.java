@@ -49,7 +49,8 @@ final class TapeVerifyCommand implements Callable<Integer> {
     }
     try {
       var verifier = new CopiesVerifier(Tape.open(recorded), copies);
-      Claims claims = ClusterClaims.fetch(cluster.client(), truth, verifier.endMicros(), waitSeconds);
+      Claims claims =
+          ClusterClaims.fetch(cluster.client(), truth, verifier.endMicros(), waitSeconds);
       CopiesVerifier.Result result = verifier.check(plant == null ? claims : plant.in(claims));
       Out.json(result);
       return result.passed() ? Exit.OK : Exit.FAILED;

@@ -69,7 +69,8 @@ class CopiesVerifierTest {
       long number = 0;
       for (byte[] batch : TapeCopier.batchesOf(copies, node)) {
         bySlice
-            .computeIfAbsent(Slices.of(BatchHeader.read(batch).watermark()), it -> new ArrayList<>())
+            .computeIfAbsent(
+                Slices.of(BatchHeader.read(batch).watermark()), it -> new ArrayList<>())
             .add(FinishedBatch.moved(batch, number++, 0, 0));
       }
     }
@@ -77,7 +78,8 @@ class CopiesVerifierTest {
         Replay.run(
             IntStream.range(0, copies.nodes()).mapToObj(node -> "sim-" + node).toList(),
             VirtualRun.START_MICROS + 2 * Slices.MICROS,
-            (BatchSink sink) -> bySlice.forEach((at, all) -> sink.accept(all, Slices.lastMicro(at))),
+            (BatchSink sink) ->
+                bySlice.forEach((at, all) -> sink.accept(all, Slices.lastMicro(at))),
             rules,
             new EngineConfig(64 << 20),
             REPORTS::add);
@@ -151,7 +153,8 @@ class CopiesVerifierTest {
     int range = Keys.partition(missing.rule(), List.of(shipment(missing)));
 
     assertThat(total(checkWithout(missing, range), Outcome::missed)).isZero();
-    assertThat(total(checkWithout(missing, LAST.recordedPartition(range)), Outcome::missed)).isOne();
+    assertThat(total(checkWithout(missing, LAST.recordedPartition(range)), Outcome::missed))
+        .isOne();
   }
 
   @Test
@@ -159,7 +162,8 @@ class CopiesVerifierTest {
     long end = verifier.endMicros();
     Stream<Sighting> seen =
         REPORTS.stream().map(it -> Sighting.of(Times.micros(it.settledAt()) + 3_000_000, it));
-    List<Sighting> sightings = Stream.concat(seen, Stream.of(new Sighting(end, null, null, 0L))).toList();
+    List<Sighting> sightings =
+        Stream.concat(seen, Stream.of(new Sighting(end, null, null, 0L))).toList();
 
     CopiesVerifier.Result result = verifier.check(new Claims(REPORTS, List.of(), sightings, false));
 
@@ -170,12 +174,14 @@ class CopiesVerifierTest {
   private static CopiesVerifier.Result checkWithout(Report missing, int range) {
     Instant from = Times.instant(VirtualRun.START_MICROS);
     var gap =
-        new Gap("g", List.of(missing.rule()), from, null, "", null, null, List.of(range), List.of());
+        new Gap(
+            "g", List.of(missing.rule()), from, null, "", null, null, List.of(range), List.of());
     List<Report> others = REPORTS.stream().filter(it -> !it.equals(missing)).toList();
     return verifier.check(new Claims(others, List.of(gap), claims(others).sightings(), false));
   }
 
-  private static CopiesVerifier.Result checkReplacing(String text, String other) throws IOException {
+  private static CopiesVerifier.Result checkReplacing(String text, String other)
+      throws IOException {
     List<Report> reports = new ArrayList<>(REPORTS);
     Report report = lastCopysReport();
     reports.set(reports.indexOf(report), replaced(report, text, other));

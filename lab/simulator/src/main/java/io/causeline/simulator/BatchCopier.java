@@ -19,7 +19,9 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
-/** Writes one recorded node's batches again, in their order, as those of a node of a {@link Copy}. */
+/**
+ * Writes one recorded node's batches again, in their order, as those of a node of a {@link Copy}.
+ */
 final class BatchCopier {
   /** The fields of a {@link Mark} by which records of different nodes are joined. */
   private static final Set<String> CODES = Set.of("state", "writer", "position", "proof");
@@ -43,10 +45,15 @@ final class BatchCopier {
   /**
    * @param allNodes counts those of all copies
    * @param texts gives a text the copy's ids
-   * @param playedLaterBy what the player will add to the records' clocks. It cannot reach the clocks
-   *     that are fields
+   * @param playedLaterBy what the player will add to the records' clocks. It cannot reach the
+   *     clocks that are fields
    */
-  BatchCopier(Copy copy, int allNodes, UnaryOperator<String> texts, long playedLaterBy, BatchWriter writer) {
+  BatchCopier(
+      Copy copy,
+      int allNodes,
+      UnaryOperator<String> texts,
+      long playedLaterBy,
+      BatchWriter writer) {
     this.copy = copy;
     this.allNodes = allNodes;
     this.texts = texts;
@@ -93,7 +100,8 @@ final class BatchCopier {
   private void write(int at, Actor actor) {
     RecordKind kind = reader.kind(at);
     long clock = reader.clock(at) + copy.shiftMicros();
-    Object id = withIds(Objects.requireNonNull(reader.values().get(reader.idPlace(reader.actor(at)))));
+    Object id =
+        withIds(Objects.requireNonNull(reader.values().get(reader.idPlace(reader.actor(at)))));
     long cause = moved(reader.cause(at));
     if (kind.isOutcome()) {
       tentative.remove(reader.cause(at));

@@ -60,7 +60,9 @@ public record Copy(int number, int nodes) {
 
   /** Replaces each recorded id in a text, such as an actor's path. */
   static String withIds(String text, UnaryOperator<String> ids) {
-    return text.contains(ID_PREFIX) ? ID.matcher(text).replaceAll(id -> ids.apply(id.group())) : text;
+    return text.contains(ID_PREFIX)
+        ? ID.matcher(text).replaceAll(id -> ids.apply(id.group()))
+        : text;
   }
 
   /** The UUID that stands for a recorded id. */
@@ -73,7 +75,8 @@ public record Copy(int number, int nodes) {
     int wanted = partitionOf(recorded);
     for (long tail = low; ; tail++) {
       for (int digit = 0; digit < CHOSEN_DIGITS; digit++) {
-        text[UUID_LENGTH - 1 - digit] = (byte) HexFormat.of().toLowHexDigit((int) tail >> 4 * digit);
+        text[UUID_LENGTH - 1 - digit] =
+            (byte) HexFormat.of().toLowHexDigit((int) tail >> 4 * digit);
       }
       String id = new String(text, StandardCharsets.US_ASCII);
       if (recordedPartition(partitionOf(id)) == wanted) {

@@ -112,7 +112,8 @@ public final class StandIn implements AutoCloseable {
   }
 
   private int welcome(Socket socket, AgentMessage.Hello hello) throws IOException {
-    int node = nodesByToken.computeIfAbsent(hello.token(), any -> numbering.applyAsInt(hello.name()));
+    int node =
+        nodesByToken.computeIfAbsent(hello.token(), any -> numbering.applyAsInt(hello.name()));
     long wanted = nextBatches.getOrDefault(node, 0L);
     send(socket, new AgentMessage.Welcome(1, node, clock.micros(), 0, wanted, List.of(address())));
     send(socket, plan);

@@ -50,9 +50,11 @@ public final class TapeCopier {
    *
    * @param start the cluster time at which it is to be played, if its records have clocks in fields
    */
-  public static Tape copy(Tape recorded, Path folder, int count, long seed, Instant start) throws IOException {
+  public static Tape copy(Tape recorded, Path folder, int count, long seed, Instant start)
+      throws IOException {
     long startMicros = 1_000_000 * start.getEpochSecond();
-    var copier = new TapeCopier(recorded, Files.createDirectories(folder), count, seed, startMicros);
+    var copier =
+        new TapeCopier(recorded, Files.createDirectories(folder), count, seed, startMicros);
     List<Copy> copies = copies(recorded, count);
     copies.parallelStream().forEach(copier::write);
     if (copier.hasClockFields) {
@@ -74,7 +76,8 @@ public final class TapeCopier {
 
   private void write(Copy copy) {
     Map<String, String> known = new HashMap<>();
-    UnaryOperator<String> texts = text -> known.computeIfAbsent(text, it -> Copy.withIds(it, copy::id));
+    UnaryOperator<String> texts =
+        text -> known.computeIfAbsent(text, it -> Copy.withIds(it, copy::id));
     try {
       for (int node = 0; node < recorded.nodes(); node++) {
         write(copy, node, texts);

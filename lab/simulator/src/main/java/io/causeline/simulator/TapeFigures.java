@@ -16,7 +16,8 @@ import java.util.List;
  * @param hopMedianMs from a message's stamp to its step on another node
  * @param losses how many the agents declared
  */
-public record TapeFigures(double recordsPerMessage, double hopMedianMs, double hopP99Ms, long losses) {
+public record TapeFigures(
+    double recordsPerMessage, double hopMedianMs, double hopP99Ms, long losses) {
   public static TapeFigures of(Tape tape) throws IOException {
     var reader = new BatchReader();
     List<LongArrayList> clocks = new ArrayList<>();

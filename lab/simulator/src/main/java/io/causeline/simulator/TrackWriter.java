@@ -23,7 +23,8 @@ final class TrackWriter implements AutoCloseable {
     file =
         new DataOutputStream(
             new BufferedOutputStream(
-                Files.newOutputStream(Tape.batchFile(folder, node), StandardOpenOption.CREATE_NEW)));
+                Files.newOutputStream(
+                    Tape.batchFile(folder, node), StandardOpenOption.CREATE_NEW)));
   }
 
   /**

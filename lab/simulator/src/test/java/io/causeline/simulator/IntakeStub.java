@@ -1,19 +1,13 @@
 package io.causeline.simulator;
 
-import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.protocol.AgentMessage;
-import io.causeline.wire.protocol.AgentMessages;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Takes recorders in, acknowledges their batches and notes who said goodbye. */
 final class IntakeStub implements AutoCloseable {
