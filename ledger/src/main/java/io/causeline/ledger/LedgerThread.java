@@ -9,7 +9,7 @@ import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One of the ledger's two threads. Once it is stopped, it refuses tasks and drops timers. */
+/** One of the ledger's threads. Once it is stopped, it refuses tasks and drops timers. */
 public final class LedgerThread implements Executor, DelayedTasks {
   /** Waking a thread is most of what an idle ledger costs, so a healthy one looks less often. */
   public static final long CALM_TICK_MILLIS = 400;

@@ -53,8 +53,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The ledger on Apache Ratis. One thread supervises membership and may block; another owns the
- * outbox and the view, and never does.
+ * The ledger on Apache Ratis. One thread supervises membership and may block. Another owns the
+ * outbox and the view, and never does. A third only gives up the lead when that is due.
  */
 public final class RaftLedger extends ChangeCommands implements Ledger {
   static {
@@ -76,6 +76,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private static final long CHECKING_LATE_MICROS = 2_000_000;
 
   private final LedgerThread supervision = new LedgerThread("ledger-supervisor");
+  private final LedgerThread leading = new LedgerThread("ledger-lead");
   private final LedgerThread events = new LedgerThread("ledger");
   private final LedgerConfig config;
   private final DataFolder folder;
@@ -130,6 +131,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       throw e;
     }
     ledger.supervision.repeat(ledger::supervise);
+    ledger.leading.repeat(ledger::watchLead);
     ledger.events.repeat(ledger::tick);
     return ledger;
   }
@@ -314,7 +316,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   @Override
   public void resign() {
-    supervision.after(0, supervisor::resign);
+    leading.after(0, supervisor.leadWatch()::resign);
   }
 
   @Override
@@ -344,6 +346,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     }
     peers.close();
     supervision.stop();
+    leading.stop();
     if (renewal != null) {
       renewal.close();
     }
@@ -474,6 +477,12 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     expire();
     removeReplaced();
     return supervisor.problem() == null;
+  }
+
+  /** A stall is measured in calm ticks, so this always asks for one. */
+  private boolean watchLead() {
+    supervisor.leadWatch().check();
+    return true;
   }
 
   /** A removal that comes before its turn fails, and is asked for again. One that is down stays. */

@@ -49,6 +49,9 @@ public final class TestCluster implements AutoCloseable {
   /** By monitor; any other has plenty. */
   public final Map<Integer, Long> freeBytes = new ConcurrentHashMap<>();
 
+  /** By monitor: a look at its disk waits for this. */
+  public final Map<Integer, Runnable> atEachLookAtDisk = new ConcurrentHashMap<>();
+
   /** The list that monitors are started with. */
   public List<Integer> founders;
 
@@ -118,11 +121,13 @@ public final class TestCluster implements AutoCloseable {
               () -> 0,
               gates.containsKey(i) ? Gate.BEHIND : null);
       running.put(
-          i,
-          RaftLedger.open(
-              config,
-              new LedgerSizes(entriesKept, dir -> freeBytes.getOrDefault(i, Long.MAX_VALUE), 1)));
+          i, RaftLedger.open(config, new LedgerSizes(entriesKept, dir -> lookAtDisk(i), 1)));
     }
+  }
+
+  private long lookAtDisk(int i) {
+    atEachLookAtDisk.getOrDefault(i, () -> {}).run();
+    return freeBytes.getOrDefault(i, Long.MAX_VALUE);
   }
 
   public void stop(int... monitors) {

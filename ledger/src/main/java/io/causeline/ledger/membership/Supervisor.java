@@ -72,6 +72,7 @@ public final class Supervisor implements AutoCloseable {
   private final Leadership leadership;
   private final VoterSelection voterSelection;
   private final Callers callers;
+  private final LeadWatch leadWatch;
   private final LongSupplier stalledMillis;
   private final Observer observer;
   private final @Nullable GrpcTlsConfig tls;
@@ -109,6 +110,7 @@ public final class Supervisor implements AutoCloseable {
       DelayedTasks timers) {
     this.stalledMillis = stalledMillis;
     callers = new Callers(peers);
+    leadWatch = new LeadWatch(() -> instance, callers);
     this.observer = observer;
     this.config = config;
     this.folder = folder;
@@ -155,15 +157,8 @@ public final class Supervisor implements AutoCloseable {
     return own == null ? observer.leader() : own;
   }
 
-  public void resign() {
-    RaftInstance current = instance;
-    try {
-      if (current != null) {
-        current.resign();
-      }
-    } catch (IOException e) {
-      LOG.debug("the lead could not be handed on", e);
-    }
+  public LeadWatch leadWatch() {
+    return leadWatch;
   }
 
   public long outageOrZero() {
@@ -362,10 +357,6 @@ public final class Supervisor implements AutoCloseable {
       throw new IOException(ending);
     }
 
-    if (!current.leading()) {
-      callers.onFollowing();
-    }
-    current.resignIfStalled();
     replica.reclaim();
     boolean votes = replica.membership().voters().contains(current.self());
     if (votes && current.leader() != null) {
@@ -380,12 +371,6 @@ public final class Supervisor implements AutoCloseable {
           throw new IOException("the cluster was recovered without this monitor");
         }
         voterSelection.reconcile(current);
-        Voter successor = callers.successorOf(current).orElse(null);
-        if (successor != null) {
-          LOG.warn(
-              "some monitors cannot call this one, so it hands the lead to {}", successor.name());
-          current.handLeadTo(successor.id());
-        }
       }
       problem = null;
       contact().onLed();

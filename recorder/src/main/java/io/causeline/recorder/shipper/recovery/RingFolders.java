@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFileAttributes;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.causeline.recorder.Log;
@@ -64,7 +66,26 @@ public record RingFolders(List<Path> folders, @Nullable UserPrincipal owner, @Nu
     return path.toFile().length() > 0 && (owner == null || isOwners(path));
   }
 
-  boolean isOwners(Path path) {
+  /**
+   * Whether a note in shared memory counts, which a spool folder had no room for. A finder that
+   * serves all users takes it from its own, and from whoever could have put it in that folder.
+   */
+  boolean trusts(Path note, Path spoolFolder) {
+    if (owner != null) {
+      return isOwners(note);
+    }
+    try {
+      UserPrincipal author = Files.getOwner(note, NOFOLLOW_LINKS);
+      PosixFileAttributes folder = Files.readAttributes(spoolFolder, PosixFileAttributes.class);
+      return folder.permissions().contains(PosixFilePermission.OTHERS_WRITE)
+          || author.equals(folder.owner())
+          || author.equals(Files.getOwner(Path.of("/proc/self")));
+    } catch (IOException | UnsupportedOperationException unknown) {
+      return false;
+    }
+  }
+
+  private boolean isOwners(Path path) {
     try {
       return Files.getOwner(path, NOFOLLOW_LINKS).equals(owner);
     } catch (IOException removedMeanwhile) {

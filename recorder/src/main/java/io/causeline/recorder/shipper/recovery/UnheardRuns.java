@@ -57,12 +57,12 @@ final class UnheardRuns {
     }
   }
 
-  /** Anybody can write to the shared memory, so there only this user's notes count. */
+  /** Anybody can write to the shared memory, so there not everybody's notes count. */
   private List<Path> notesOf(Path folder) throws IOException {
     List<Path> notes = new ArrayList<>(RingFolders.list(folder, UnheardNote.NAMES));
     String tagged = UnheardNote.NAMES + UnheardNote.tagOf(folder);
     RingFolders.list(SegmentFile.defaultFolder(), tagged).stream()
-        .filter(rings::isOwners)
+        .filter(note -> rings.trusts(note, folder))
         .forEach(notes::add);
     return notes;
   }

@@ -276,15 +276,17 @@ class DeadNodeSearchTest {
     assertThat(UnheardNote.ofFileName(note.fileName(), 0).name()).isEqualTo(note.name());
   }
 
-  @Test
-  void aNoteThatItsFolderRefusesIsToldOnlyByAFinderWithThatFolder() throws Exception {
+  @ParameterizedTest(name = "by the host's command: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNoteThatItsFolderRefusesIsToldOnlyByAFinderWithThatFolder(boolean command) throws Exception {
     Path spool = Files.createFile(root.resolve("spool"));
     SpoolFolder folder = new SpoolFolder(spool);
     folder.noteUnheard(new UnheardNote("jobs", 5, beforeASuspendOfAnHour()));
     folder.end(false);
     Files.delete(spool);
+    Files.createDirectory(spool);
 
-    var rings = new RingFolders(List.of(root), Files.getOwner(root), null);
+    var rings = new RingFolders(List.of(root), command ? null : Files.getOwner(root), null);
     new Finder(rings, cluster.id, root, key, true).look();
     assertThat(cluster.nodesByToken).isEmpty();
     new Finder(rings, cluster.id, spool, key, true).look();
