@@ -8,6 +8,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class DiskRoom {
 
   private static final long LOOK_AGAIN_MILLIS = 200;
 
+  private static final long COPY_AWAITS_ROOM_MILLIS = 10_000;
   private static final String SPARE = "spare";
 
   private final Path dir;
@@ -49,6 +51,8 @@ public final class DiskRoom {
   private final long reserveBytes;
   private boolean spareWritten;
   private volatile boolean low;
+  private volatile long bytesToCopy;
+  private volatile @Nullable String shortage;
 
   public DiskRoom(Path dir, LedgerSizes limits) {
     this.dir = dir;
@@ -89,17 +93,58 @@ public final class DiskRoom {
             dir,
             START_BYTES / MEGABYTE);
       }
-      try {
-        Thread.sleep(LOOK_AGAIN_MILLIS);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("the disk that holds " + dir + " is full");
-      }
+      pause(dir);
+    }
+  }
+
+  private static void pause(Path dir) throws InterruptedIOException {
+    try {
+      Thread.sleep(LOOK_AGAIN_MILLIS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the disk that holds " + dir + " is full");
     }
   }
 
   public boolean low() {
     return low;
+  }
+
+  /** The free space that the rest of a copy of the database should have, or 0. */
+  public long bytesWanted() {
+    long left = bytesToCopy;
+    return left <= 0 ? 0 : left + 2 * SPARE_DELETED_BELOW_BYTES;
+  }
+
+  /** Why a copy of the database cannot begin, while one waits. */
+  public @Nullable String shortage() {
+    return shortage;
+  }
+
+  public void expectCopy(long bytesLeft) {
+    bytesToCopy = bytesLeft;
+  }
+
+  /** Gives the monitor's archive time to make way for the expected copy. */
+  public void awaitRoomToCopy(Runnable meanwhile) throws IOException {
+    try {
+      for (long waited = 0; bytesLacking() > 0; waited += LOOK_AGAIN_MILLIS) {
+        shortage =
+            "the disk that holds %s needs %d MB free for a copy of the database"
+                .formatted(dir, bytesWanted() / MEGABYTE);
+        if (waited >= COPY_AWAITS_ROOM_MILLIS) {
+          throw new IOException(shortage);
+        }
+        meanwhile.run();
+        pause(dir);
+      }
+    } finally {
+      shortage = null;
+    }
+  }
+
+  private long bytesLacking() {
+    return bytesToCopy + FLOOR_BYTES - limits.freeBytes().applyAsLong(dir);
   }
 
   /** Looks at the disk, and fails if it is too full to write to. */

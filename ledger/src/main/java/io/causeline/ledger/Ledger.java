@@ -144,6 +144,9 @@ public interface Ledger extends Changes, AutoCloseable {
   /** A monitor that runs is replaced or removed only once this says yes to its name. */
   void askBeforeOneLeaves(Predicate<String> canSpare);
 
+  /** How many bytes should be free on this disk for a copy of the database that is due, or 0. */
+  long roomWanted();
+
   /** Stores which monitors share the checking. The ledger does not look at the names. */
   CompletableFuture<Void> assign(List<String> workers);
 

@@ -310,6 +310,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public long roomWanted() {
+    return supervisor.roomWanted();
+  }
+
+  @Override
   public void askBeforeOneLeaves(Predicate<String> canSpare) {
     supervisor.succession().askBeforeOneLeaves(canSpare);
   }

@@ -56,6 +56,26 @@ class DiskTest {
   }
 
   @Test
+  void aCopyOfTheDatabaseAsksForRoomAndWaitsForIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      cluster.get(0).submit(Samples.reports(0, 5)).get();
+      cluster.stop(2);
+      cluster.wipe(2);
+      cluster.freeBytes.put(2, 4L << 20);
+      cluster.start(2);
+      cluster.awaitProblem(2, "MB free for a copy of the database");
+      cluster.await(
+          "the room that it asks for is enough",
+          () -> {
+            cluster.freeBytes.merge(2, cluster.get(2).roomWanted(), Math::max);
+            return cluster.get(2).view().health().ready();
+          });
+      cluster.assertAllServe(5);
+      assertThat(cluster.get(2).roomWanted()).isZero();
+    }
+  }
+
+  @Test
   void aStartWaitsUntilTheNativeCodeFitsOnTheDiskThatWillHoldTheFolder() throws Exception {
     var megabytesFree = new ArrayDeque<>(List.of(0L, 10L, 30L));
     var limits =

@@ -6,6 +6,7 @@ import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.runaway.Lookout;
 import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.SegmentFiles;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,6 +47,12 @@ public interface Machine {
 
   /** Call it once the cluster is known. */
   ArchiveFiles archiveFiles(long cluster);
+
+  /**
+   * Makes way for the ledger in an archive that is not open, since a monitor with no ledger does
+   * not know its cluster. Call it on the archive's thread.
+   */
+  default void trimClosedArchive() throws IOException {}
 
   /** The settings for a new half of the engine. The last key owner's state memory is taken back. */
   EngineConfig engineConfig(boolean forKeys, Lookout lookout);

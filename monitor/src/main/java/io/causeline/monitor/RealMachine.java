@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.store.LedgerClaim;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.ledger.DiskRoom;
@@ -17,6 +18,7 @@ import io.causeline.report.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Map;
@@ -43,6 +45,7 @@ final class RealMachine implements Machine, AutoCloseable {
   private final Executor judges;
   private final Executor linkers;
   private final LongSupplier wallClock;
+  private final LedgerClaim ledgerClaim;
   private final Figures figures;
   private final DiskSegments segments;
   private final DiskChains chains;
@@ -58,6 +61,7 @@ final class RealMachine implements Machine, AutoCloseable {
       Workers workers,
       Executor exchange,
       LongSupplier wallClock,
+      LongSupplier ledgerWants,
       Figures figures,
       Counters counters)
       throws IOException {
@@ -66,6 +70,7 @@ final class RealMachine implements Machine, AutoCloseable {
     this.workers = workers;
     this.exchange = exchange;
     this.wallClock = wallClock;
+    ledgerClaim = new LedgerClaim(ledgerWants, RealMachine::monotonicMicros);
     this.figures = figures;
     reader = workers.droppingWhenBehind("log-reader", 256);
     compiler = workers.pool("rules", 1);
@@ -166,8 +171,19 @@ final class RealMachine implements Machine, AutoCloseable {
 
   @Override
   public synchronized ArchiveFiles archiveFiles(long cluster) {
-    archive = archive != null ? archive : new DiskArchive(config.dir().resolve("archive"), cluster);
+    archive = archive != null ? archive : new DiskArchive(archiveFolder(), cluster, ledgerClaim);
     return archive;
+  }
+
+  @Override
+  public synchronized void trimClosedArchive() throws IOException {
+    if (archive == null) {
+      DiskArchive.trim(archiveFolder(), ledgerClaim);
+    }
+  }
+
+  private Path archiveFolder() {
+    return config.dir().resolve("archive");
   }
 
   @Override

@@ -75,7 +75,16 @@ final class RunningStages implements AutoCloseable {
           new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
       var figures = new Figures(config.dir(), tls, sockets);
       var machine =
-          keep(new RealMachine(config, memory, workers, sockets, wallClock, figures, counters));
+          keep(
+              new RealMachine(
+                  config,
+                  memory,
+                  workers,
+                  sockets,
+                  wallClock,
+                  ledger::roomWanted,
+                  figures,
+                  counters));
       Stages stages = new Stages(around, machine, limits());
 
       stories =

@@ -34,6 +34,7 @@ import io.causeline.monitor.store.Refill;
 import io.causeline.monitor.story.Stories;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -165,7 +166,7 @@ public final class Stages {
     keyLoop.start(keys::tick);
     keeperLoop.start(keeper::tick);
     storeLoop.start(this::keepStore);
-    archiveLoop.start(() -> old.tick() ? 0 : Timing.QUICK_RETRY);
+    archiveLoop.start(this::keepArchive);
     machine.loop("pulse").start(new Pulse(around, () -> calm)::tick);
   }
 
@@ -363,6 +364,15 @@ public final class Stages {
     return LongStream.concat(
         LongStream.of(store.firstSlice()),
         around.peers().live().stream().mapToLong(peer -> peer.latest().logBegins()));
+  }
+
+  private long keepArchive() {
+    try {
+      machine.trimClosedArchive();
+    } catch (IOException failure) {
+      around.counters().warn(Counters.Count.DISK_ERRORS, "cannot drop old slices: " + failure);
+    }
+    return old.tick() ? 0 : Timing.QUICK_RETRY;
   }
 
   private long keepStore() {

@@ -371,6 +371,19 @@ public final class Archive {
     return oldest.isPresent();
   }
 
+  /**
+   * Drops the oldest volumes until it owes the ledger no room, and returns whether it dropped any.
+   * It keeps them if all together would be too little.
+   */
+  public boolean dropOwed() throws IOException {
+    long before = bytes;
+    long owed = files.owedBytes();
+    while (owed > 0 && owed <= bytes && dropOldest()) {
+      owed = files.owedBytes();
+    }
+    return bytes < before;
+  }
+
   /** The size of the volume that {@link #dropOldest} would drop. */
   public long oldestBytes() {
     return oldest().map(volume -> sizeOf(volume.serial)).orElse(0L);

@@ -20,6 +20,11 @@ public interface ArchiveFiles {
     return Room.PLENTY;
   }
 
+  /** How much the archive must give up at once, so that the ledger can copy its database. */
+  default long owedBytes() {
+    return 0;
+  }
+
   /** The size of each file, by name. */
   Map<String, Long> list() throws IOException;
 

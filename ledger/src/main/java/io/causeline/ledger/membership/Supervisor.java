@@ -119,7 +119,7 @@ public final class Supervisor implements AutoCloseable {
     this.tls = tls;
     this.limits = limits;
     room = new DiskRoom(config.dir(), limits);
-    transfer = new StoreTransfer(replica, folder, peers);
+    transfer = new StoreTransfer(replica, folder, peers, room);
     leadership = new Leadership(() -> instance, config, timers);
     voterSelection = new VoterSelection(() -> instance, replica::membership, this::isLowOnDisk);
     survey = new Survey(peers, config.founders());
@@ -131,6 +131,10 @@ public final class Supervisor implements AutoCloseable {
 
   public boolean lowOnDisk() {
     return room.low();
+  }
+
+  public long roomWanted() {
+    return room.bytesWanted();
   }
 
   private boolean isLowOnDisk(String monitor) {
@@ -148,7 +152,8 @@ public final class Supervisor implements AutoCloseable {
 
   /** Null while this monitor has a vote and a leader, or follows a voter that has. */
   public @Nullable String problem() {
-    return observer.leader() == null ? problem : null;
+    String known = observer.leader() == null ? problem : null;
+    return known == null ? null : Objects.requireNonNullElse(room.shortage(), known);
   }
 
   public @Nullable Voter leader() {

@@ -1,5 +1,6 @@
 package io.causeline.ledger.raft;
 
+import io.causeline.ledger.DiskRoom;
 import io.causeline.ledger.raft.PeerCalls.Call;
 import io.causeline.ledger.store.Codec;
 import io.causeline.ledger.store.DataFolder;
@@ -24,7 +25,7 @@ public final class StoreTransfer {
   /** To check a copy and take the entries since, as a multiple of the time that copying took. */
   private static final int TIME_TO_CATCH_UP = 3;
 
-  private record Offer(String id, List<String> files) {}
+  private record Offer(String id, List<String> files, long bytes) {}
 
   private record Chunk(String offer, int file, long offset) {}
 
@@ -33,10 +34,12 @@ public final class StoreTransfer {
   private final Replica replica;
   private final DataFolder folder;
   private final PeerCalls peers;
+  private final DiskRoom room;
   private final Map<String, Held> offers = new ConcurrentHashMap<>();
   private final AtomicLong logNeededUntilNanos = new AtomicLong(System.nanoTime());
 
-  public StoreTransfer(Replica replica, DataFolder folder, PeerCalls peers) {
+  public StoreTransfer(Replica replica, DataFolder folder, PeerCalls peers, DiskRoom room) {
+    this.room = room;
     this.replica = replica;
     this.folder = folder;
     this.peers = peers;
@@ -54,6 +57,9 @@ public final class StoreTransfer {
     Path copy = Files.createDirectories(folder.scratch());
     try {
       Offer offer = Codec.read(call(address, Call.OFFER, PeerCalls.NOTHING), Offer.class);
+      long left = offer.bytes();
+      room.expectCopy(left);
+      room.awaitRoomToCopy(meanwhile);
       for (int file = 0; file < offer.files().size(); file++) {
         Path name = Path.of(offer.files().get(file)).getFileName();
         try (OutputStream out = Files.newOutputStream(copy.resolve(name))) {
@@ -61,6 +67,9 @@ public final class StoreTransfer {
           long offset = 0;
           do {
             bytes = call(address, Call.READ, Codec.write(new Chunk(offer.id(), file, offset)));
+            // Less comes first, so that the archive never counts these bytes twice.
+            left -= bytes.length;
+            room.expectCopy(left);
             out.write(bytes);
             meanwhile.run();
             offset += bytes.length;
@@ -70,6 +79,7 @@ public final class StoreTransfer {
       call(address, Call.RELEASE, Codec.write(offer.id()));
       replica.adopt(copy, meanwhile);
     } finally {
+      room.expectCopy(0);
       FileUtils.deleteFully(copy);
     }
   }
@@ -104,7 +114,10 @@ public final class StoreTransfer {
     List<Path> files = DataFolder.list(dir);
     String id = dir.getFileName().toString();
     offers.put(id, new Held(dir, files, System.nanoTime(), System.nanoTime()));
-    return new Offer(id, files.stream().map(file -> file.getFileName().toString()).toList());
+    return new Offer(
+        id,
+        files.stream().map(file -> file.getFileName().toString()).toList(),
+        files.stream().mapToLong(file -> file.toFile().length()).sum());
   }
 
   private byte[] read(Chunk chunk) throws IOException {

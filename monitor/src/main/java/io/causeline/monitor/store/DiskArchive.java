@@ -4,9 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.causeline.engine.archive.Archive;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.ledger.DiskRoom;
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,7 +19,11 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -29,15 +35,44 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
   private static final int KEPT_OPEN = 160;
 
   private static final int DIRECT_BYTES_MIN = 128 << 10;
+  private static final Pattern NAME =
+      Pattern.compile("(\\p{XDigit}{1,16})-[\\d-]+\\.(slices|keys)");
 
   private final DirectWriter direct = new DirectWriter();
   private final Path folder;
   private final String prefix;
+  private final LedgerClaim claim;
   private final Map<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
 
   public DiskArchive(Path folder, long cluster) {
+    this(folder, cluster, new LedgerClaim(() -> 0, () -> 0));
+  }
+
+  /** An archive that leaves the ledger as many free bytes as that wants. */
+  public DiskArchive(Path folder, long cluster, LedgerClaim claim) {
     this.folder = folder;
+    this.claim = claim;
     prefix = Long.toHexString(cluster) + "-";
+  }
+
+  /** Makes way for the ledger in a folder that nobody has open, whichever cluster's it is. */
+  public static void trim(Path folder, LedgerClaim claim) throws IOException {
+    long owed = claim.owedBytes(folder.toFile().getUsableSpace());
+    File[] files = owed > 0 ? folder.toFile().listFiles() : null;
+    if (files == null || Stream.of(files).mapToLong(File::length).sum() < owed) {
+      return;
+    }
+    Optional<Matcher> any =
+        Stream.of(files)
+            .map(file -> NAME.matcher(file.getName()))
+            .filter(Matcher::matches)
+            .findAny();
+    if (any.isPresent()) {
+      long cluster = Long.parseUnsignedLong(any.get().group(1), 16);
+      try (var disk = new DiskArchive(folder, cluster, claim)) {
+        new Archive(disk, Long.MAX_VALUE, Long.MAX_VALUE).dropOwed();
+      }
+    }
   }
 
   /** It deletes the files of any other cluster. */
@@ -52,7 +87,7 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
       String name = file.getFileName().toString();
       if (name.startsWith(prefix)) {
         sizes.put(name.substring(prefix.length()), Files.size(file));
-      } else if (name.matches("\\p{XDigit}+-[\\d-]+\\.(slices|keys)")) {
+      } else if (NAME.matcher(name).matches()) {
         Files.delete(file);
       }
     }
@@ -64,7 +99,15 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
   public Room room() {
     long free = folder.toFile().getUsableSpace();
     long reserve = DiskRoom.bytesToLeave(folder);
-    return new Room(free - 2 * reserve, free > reserve + reserve / 4);
+    long spare = free - 2 * reserve;
+    // Room that was made for the ledger is none to fetch old slices into.
+    return new Room(
+        claim.isMade() ? Math.min(0, spare) : spare, free > reserve + reserve / 4);
+  }
+
+  @Override
+  public long owedBytes() {
+    return claim.owedBytes(folder.toFile().getUsableSpace());
   }
 
   @Override

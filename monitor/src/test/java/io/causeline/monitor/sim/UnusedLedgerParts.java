@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** The parts of a ledger that only the HTTP API uses. */
 abstract class UnusedLedgerParts implements Ledger {
   @Override
+  public long roomWanted() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void useLongRounds(boolean longRounds) {}
 
   @Override

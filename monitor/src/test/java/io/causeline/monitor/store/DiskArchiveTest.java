@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,6 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskArchiveTest {
   @TempDir Path folder;
+  private long wanted;
+  private long micros;
+  private final LedgerClaim claim = new LedgerClaim(() -> wanted, () -> micros);
 
   @Test
   void smallAndLargeAppendsReadBackAsOneFile() throws IOException {
@@ -35,6 +39,38 @@ class DiskArchiveTest {
           .isInstanceOf(EOFException.class);
       assertThatThrownBy(() -> archive.read("1.slices", 0, read, 1))
           .isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void anArchiveThatIsNotOpenMakesWayForTheLedgerOnlyIfThatHelpsAndTheWantLasts() throws IOException {
+    // It has no blocks, and is so large that others' use of this disk does not matter.
+    long size = 1L << 40;
+    Path volume = folder.resolve("f000000000000007-0.slices");
+    try (var file = new RandomAccessFile(volume.toFile(), "rw")) {
+      file.setLength(size);
+    }
+    long free = folder.toFile().getUsableSpace();
+
+    want(0, 60);
+    want(free + 2 * size, 60);
+    want(1, 1);
+    assertThat(volume).exists();
+
+    want(free + size / 2, 25);
+    want(1, 1);
+    want(free + size / 2, 20);
+    want(0, 2);
+    assertThat(volume).as("after two brief shortages").exists();
+    want(free + size / 2, 10);
+    assertThat(volume).doesNotExist();
+  }
+
+  private void want(long bytes, int seconds) throws IOException {
+    wanted = bytes;
+    for (int second = 0; second < seconds; second++) {
+      micros += 1_000_000;
+      DiskArchive.trim(folder, claim);
     }
   }
 

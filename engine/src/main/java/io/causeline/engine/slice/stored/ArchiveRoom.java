@@ -47,7 +47,12 @@ final class ArchiveRoom {
 
   /** Drops what has to go, and returns whether a new slice may be written. */
   boolean make(long now) throws IOException {
+    boolean madeWay = archive.dropOwed();
     ArchiveFiles.Room room = files.room();
+    if (madeWay) {
+      capacityAtDrop = archive.bytes() + room.spareBytes();
+      changes++;
+    }
     if (room.spareBytes() < 0 && !isShort) {
       shortSince = now;
       // A shortage that soon follows another has no new quarter to use up.

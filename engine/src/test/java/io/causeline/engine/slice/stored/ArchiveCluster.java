@@ -55,10 +55,16 @@ final class ArchiveCluster implements Owners {
     long margin;
 
     boolean fails;
+    long ledgerWants;
 
     @Override
     public Room room() {
-      return new Room(capacity - bytes(), capacity + margin > 0);
+      return new Room(ledgerWants > 0 ? 0 : capacity - bytes(), capacity + margin > 0);
+    }
+
+    @Override
+    public long owedBytes() {
+      return ledgerWants == 0 ? 0 : ledgerWants - (capacity - bytes());
     }
 
     long bytes() {

@@ -123,6 +123,25 @@ class ArchiveCopiesTest {
   }
 
   @Test
+  void anArchiveMakesWayForACopyOfTheLedgerOnlyIfThatHelpsAndThenFetchesItsShareAgain() {
+    var cluster = new ArchiveCluster(3, 3, ROOMY);
+    cluster.pass(110);
+    Disk disk = cluster.get(0).disk;
+    disk.ledgerWants = disk.capacity + 1;
+    cluster.pass(1);
+    assertThat(cluster.copies(FIRST, cluster.present - 1)).containsOnly(3);
+
+    disk.ledgerWants = disk.capacity - disk.bytes() / 2;
+    cluster.pass(5);
+    assertThat(disk.owedBytes()).isNotPositive();
+    assertThat(cluster.copies(FIRST, cluster.present - 1)).startsWith(2).endsWith(3);
+
+    disk.ledgerWants = 0;
+    cluster.pass(20);
+    assertThat(cluster.copies(FIRST, cluster.present - 1)).containsOnly(3);
+  }
+
+  @Test
   void anArchiveSaysThatItIsStoppedWhileItsDiskFailsOrStaysShort() {
     var cluster = new ArchiveCluster(3, 3, ROOMY);
     cluster.pass(5);
