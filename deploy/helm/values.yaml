@@ -11,6 +11,8 @@ secrets:
 monitors:
   # Later, follow a rise with `causeline monitors add`, and precede a fall with `monitors remove`.
   count: 5
+  # `helm install` founds a cluster if no disk has one. If you apply `helm template`, turn it off afterwards.
+  init: true
   cpu: 4
   memory: 16Gi
   storage: 100Gi

@@ -182,6 +182,12 @@ def start_monitors() -> dict[str, str]:
         "four monitors are not ready", lambda: server.execute(*probe, check=False).returncode, 22
     )
     start(monitors[4], places)
+    expect_soon(
+        "five empty ones wait",
+        lambda: "monitors init" in str(run.call(0, "status")[1].get("problem")),
+        True,
+    )
+    start(pods("causeline-init")[0], places)
     expect_soon("five become ready", lambda: server.execute(*probe, check=False).returncode, 0)
     return places
 
@@ -234,6 +240,7 @@ def check_upgrade_and_removal() -> None:
     expect("an upgrade stops no monitor", server.kubectl(*strategy.split()).strip(), "OnDelete")
     expect_soon("nine monitors have a machine each", lambda: len(set(machines())), 9)
     left = server.kubectl("get", "clusterroles,roles,deployments", "-A", "-o", "name")
+    expect("an upgrade founds nothing", server.kubectl("get", "jobs", "-A", "-o", "name"), "")
     expect("a witness that is off has no rights", "causeline" in left, False)
     server.execute("helm", "uninstall", "causeline", "-n", "watch")
     disks = server.call("GET", "namespaces/watch/persistentvolumeclaims")["items"]

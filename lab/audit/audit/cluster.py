@@ -67,6 +67,9 @@ class Cluster:
         return self.folder / f"monitor-{monitor}"
 
     def start(self, *monitors: int) -> None:
+        if not any(self.folder.glob("monitor-*.log")):  # The first start of all.
+            self.data(monitors[0]).mkdir(parents=True, exist_ok=True)
+            (self.data(monitors[0]) / "init").touch()
         for i in monitors:
             command = [str(self.causeline), "monitor", "--dir", str(self.data(i))]
             command += ["--address", self.addresses[i], "--log-size", "2g", "--state-size", "2g"]

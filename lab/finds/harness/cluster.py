@@ -21,6 +21,7 @@ class Cluster(Workspace):
         self.jvm = jvm  # The options of each monitor's JVM.
         self.options: list[object] = []  # Those of each `causeline monitor`.
         self.monitors: dict[int, Process] = {}  # Those that were started and not stopped.
+        self.founds = True  # Whether monitors that all start empty are a new cluster.
         self.paused: set[int] = set()
         self.keys = self.work / "keys"
         self.tls: ssl.SSLContext | None = None
@@ -67,6 +68,10 @@ class Cluster(Workspace):
         words = ["--cluster", self.addresses(cluster), *options]
         settings = {"CAUSELINE_OPTS": self.jvm, **(environment or {})}
         for monitor in self.members if monitors is None else monitors:
+            if self.founds and not (self.data(monitor) / "ledger").exists():
+                with contextlib.suppress(OSError):  # The script may have filled the disk.
+                    self.data(monitor).mkdir(parents=True, exist_ok=True)
+                    (self.data(monitor) / "init").touch()
             command = self.monitor_command(monitor) + words
             self.monitors[monitor] = launch(command, self.log(monitor), settings)
             self.processes.append(self.monitors[monitor])

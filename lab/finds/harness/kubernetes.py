@@ -56,7 +56,7 @@ class ApiServer:
 
     def start_controllers(self) -> None:
         """From now on, workloads get pods, and pods get disks and machines."""
-        controllers = "--controllers=statefulset,deployment,replicaset,persistentvolume-binder"
+        controllers = "--controllers=statefulset,deployment,job,replicaset,persistentvolume-binder"
         options = [f"--kubeconfig={self.config}", "--secure-port=0", "--leader-elect=false"]
         for words in (["kube-controller-manager", controllers], ["kube-scheduler"]):
             self.run.processes.append(launch(words + options, self.run.work / f"{words[0]}.log"))

@@ -124,6 +124,7 @@ def started_empty() -> bool:
     """Monitors that start before their volumes are mounted do so too. The control has them."""
     report_one()
     rig.stop()
+    rig.founds = False  # Nobody runs `monitors init` after a reboot.
     if not CONTROL:
         rig.data(0).rename(rig.work / "unmounted")
     return serves_without_the_report()

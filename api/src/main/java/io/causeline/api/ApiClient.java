@@ -400,6 +400,24 @@ public final class ApiClient {
     write("/api/v1/monitors/replace", new Requests.Replace(address, replacement));
   }
 
+  /** Tells every monitor that answers that it may found a cluster. Returns whether one has any. */
+  public boolean allowFounding() {
+    var request = new Connection.Post(new Requests.Nothing(), "0");
+    for (URI monitor : connection.monitors()) {
+      try {
+        byte[] answer = connection.ask(monitor, "/api/v1/monitors/init", request, READ_TIMEOUT);
+        if (parse(answer, Requests.Founded.class).founded()) {
+          return true;
+        }
+      } catch (Refusal refusal) {
+        if (!refusal.isUnavailable()) {
+          throw refusal;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Tells every monitor that answers to stop waiting for the lost ones. Returns those told. */
   public List<URI> recoverWithout(List<String> lost) {
     List<URI> told = new ArrayList<>();

@@ -82,10 +82,15 @@ final class Guard implements Handler {
       if (!OF_A_WITNESS.contains(http.req().getMethod() + " " + http.path())) {
         throw Refusal.forbidden("a witness's credential can only read the status and end nodes");
       }
-    } else if (changes && role != Access.ADMIN) {
+    } else if (changes && role != Access.ADMIN && !isFounding(role, http)) {
       throw Refusal.forbidden(
           "a " + role.unit() + "'s credential cannot change anything; use an admin's");
     }
+  }
+
+  /** So a first installation needs no admin's credential beside the monitors. */
+  private static boolean isFounding(Access role, Context http) {
+    return role == Access.MONITOR && http.path().equals("/api/v1/monitors/init");
   }
 
   private static Access roleOf(Context http, RenewedCredentials own) {

@@ -46,6 +46,8 @@ final class Requests {
   /** The number of the latest change, or of the present outage. */
   record Numbered(long number) {}
 
+  record Founded(boolean founded) {}
+
   record Deleted(long deleted) {}
 
   record Failure(String error) {}

@@ -59,6 +59,8 @@ final class WriteRoutes {
   void addTo(RoutesConfig routes, List<URI> configuredWebhooks) {
     routes.get("/api/v1/basis", http -> http.json(new Requests.Numbered(ledger.latestChange())));
     routes.get("/api/v1/outage", http -> http.json(new Requests.Numbered(ledger.outage())));
+    routes.post(
+        "/api/v1/monitors/init", http -> http.json(new Requests.Founded(ledger.allowFounding())));
     new SetRoutes(backend, configuredWebhooks).addTo(routes, this);
     new GroupRoutes(ledger).addTo(routes, this);
     change(routes, "retention", Retention.class, (it, to) -> to.retain(it));

@@ -54,6 +54,7 @@ final class TestMonitor implements Backend, AutoCloseable {
         RaftLedger.open(
             new LedgerConfig(
                 dir, self, founders, null, () -> Times.micros(Instant.now()) + aheadMicros));
+    ledger.allowFounding();
     while (otherFounders.length == 0 && !ledger.view().health().ready()) {
       Thread.sleep(20);
     }

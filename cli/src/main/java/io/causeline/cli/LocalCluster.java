@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.monitor.Monitor;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
@@ -128,6 +129,10 @@ final class LocalCluster {
     return processes().stream().anyMatch(monitor -> Files.exists(monitor.dir()));
   }
 
+  void allowFounding() throws IOException {
+    Monitor.allowFounding(processes().get(0).dir());
+  }
+
   boolean isRunning() {
     return processes().stream().anyMatch(monitor -> monitor.process().isPresent());
   }
@@ -176,6 +181,9 @@ final class LocalCluster {
     }
     List<String> options = new ArrayList<>(jvmOptions);
     options.add("-Xmx" + layout.heapMib() + "m");
+    if (!hasData()) {
+      allowFounding();
+    }
     List<Process> started = new ArrayList<>();
     for (LocalMonitor monitor : down) {
       started.add(monitor.start(options, arguments, joined(layout.webhooks(), " ")));

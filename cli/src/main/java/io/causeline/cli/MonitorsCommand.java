@@ -19,6 +19,32 @@ import picocli.CommandLine.Parameters;
     description = "Change the cluster's members.",
     synopsisSubcommandLabel = "COMMAND")
 final class MonitorsCommand {
+  private static final long INIT_PAUSE_MILLIS = 500;
+
+
+  @Command(
+      description =
+          "Found a new cluster, once its first five monitors are up. One that exists is left alone.")
+  int init(@Mixin ClusterOptions cluster) throws IOException, InterruptedException {
+    ApiClient client = cluster.client();
+    for (String told = ""; !client.allowFounding(); Thread.sleep(INIT_PAUSE_MILLIS)) {
+      String problem = problemOf(client);
+      if (!problem.equals(told) && !problem.contains("monitors init")) {
+        Out.line("Waiting: " + problem);
+      }
+      told = problem;
+    }
+    Out.line("The cluster exists");
+    return Exit.OK;
+  }
+
+  private static String problemOf(ApiClient client) {
+    try {
+      return Objects.requireNonNullElse(client.status().problem(), "the cluster is starting");
+    } catch (Refusal noAnswer) {
+      return String.valueOf(noAnswer.getMessage());
+    }
+  }
 
   @Command(description = "Admit a monitor. It shares the work, and votes if fewer than five do.")
   int add(

@@ -72,6 +72,10 @@ final class UpCommand implements Callable<Integer> {
       LocalCluster cluster = LocalCluster.save(dir, exists ? changedLayout() : newLayout());
       // Only a folder with no monitor's data may be cleared for another try.
       boolean staysPut = exists || port != null || cluster.hasData();
+      if (!exists && cluster.hasData()) {
+        // The monitors' folders may be empty volumes. Any data in them wins over this.
+        cluster.allowFounding();
+      }
       int started = staysPut ? cluster.start(List.of()) : cluster.startOnAnyPorts(List.of());
       ApiClient client = cluster.client();
       if (checked != null) {

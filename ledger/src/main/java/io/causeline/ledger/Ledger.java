@@ -156,6 +156,13 @@ public interface Ledger extends Changes, AutoCloseable {
   /** If this monitor leads, it hands the lead to the next voter by name that it hears. */
   void resign();
 
+  /**
+   * Lets the first monitors found a new cluster, if none of them has data.
+   *
+   * @return whether this monitor has a cluster already
+   */
+  boolean allowFounding();
+
   /** Names the present loss of a majority, as this monitor sees it. Refused if there is none. */
   long outage();
 

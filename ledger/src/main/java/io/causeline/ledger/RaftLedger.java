@@ -325,6 +325,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public boolean allowFounding() {
+    return supervisor.allowFounding();
+  }
+
+  @Override
   public long outage() {
     return supervisor.outage();
   }

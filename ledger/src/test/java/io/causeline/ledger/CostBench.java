@@ -142,6 +142,7 @@ class CostBench {
                   members,
                   Path.of(args[1]),
                   TestCluster::now));
+      ledger.allowFounding();
       while (!ledger.view().health().ready()) {
         Thread.sleep(100);
       }

@@ -31,6 +31,7 @@ final class LedgerProcess {
         RaftLedger.open(
             new LedgerConfig(Path.of(args[0]), self, members, null, TestCluster::now),
             new LedgerSizes(Integer.parseInt(args[4]), LedgerSizes.DEFAULT.freeBytes(), 1));
+    ledger.allowFounding();
     AtomicInteger next = new AtomicInteger(Integer.parseInt(args[2]));
     int each = Integer.parseInt(args[3]);
     var unused =

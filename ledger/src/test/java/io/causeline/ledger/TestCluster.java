@@ -55,6 +55,9 @@ public final class TestCluster implements AutoCloseable {
   /** The list that monitors are started with. */
   public List<Integer> founders;
 
+  /** Whether monitors that start are told that they may found a cluster. */
+  public boolean founds = true;
+
   public @Nullable Path credentials;
   public LongSupplier clock = TestCluster::now;
 
@@ -122,6 +125,9 @@ public final class TestCluster implements AutoCloseable {
               gates.containsKey(i) ? Gate.BEHIND : null);
       running.put(
           i, RaftLedger.open(config, new LedgerSizes(entriesKept, dir -> lookAtDisk(i), 1)));
+      if (founds) {
+        get(i).allowFounding();
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package io.causeline.monitor;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.io.File;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.ApiServer;
 import io.causeline.ledger.DiskRoom;
@@ -31,6 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class Monitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
 
+  private static final String INIT_FILE = "init";
+
   private final MonitorConfig config;
   private final MemoryPlan memory = MemoryPlan.ofThisProcess();
   private final Counters counters = new Counters();
@@ -58,6 +63,11 @@ public final class Monitor implements AutoCloseable {
       throw e;
     }
     return monitor;
+  }
+
+  /** Does for the monitor of this data folder, before it starts, what `monitors init` does. */
+  public static void allowFounding(Path dir) throws IOException {
+    Files.write(Files.createDirectories(dir).resolve(INIT_FILE), new byte[0]);
   }
 
   @Override
@@ -99,6 +109,7 @@ public final class Monitor implements AutoCloseable {
     RenewedCredentials tls = credentials == null ? null : new RenewedCredentials(credentials);
     // The ledger comes first, since it says where Netty unpacks its native code.
     Ledger ledger = openLedger();
+    takeInitFile(ledger);
     stages = new RunningStages(config, memory, tls, ledger, clock, keptTime::now, counters);
     Executor renewal = workers.droppingWhenBehind("renewal", 1);
     Runnable stopListening =
@@ -117,6 +128,23 @@ public final class Monitor implements AutoCloseable {
         new MonitorBackend(
             ledger, clock, () -> stages().status(), (query, job) -> stages().story(query, job));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
+  }
+
+  /** The file stays until there is a cluster, so that a first start may be interrupted. */
+  private void takeInitFile(Ledger ledger) {
+    File file = config.dir().resolve(INIT_FILE).toFile();
+    if (!file.exists() || (ledger.allowFounding() && file.delete())) {
+      return;
+    }
+    Executor disk = workers.droppingWhenBehind("init", 1);
+    var removed = new AtomicBoolean();
+    Consumer<View> removal =
+        view -> {
+          if (view.clusterId() != 0 && !removed.get()) {
+            disk.execute(() -> removed.set(file.delete() || !file.exists()));
+          }
+        };
+    opened.push(ledger.onChange(removal)::run);
   }
 
   private void keepTime(View view) {

@@ -30,6 +30,7 @@ class MonitorBackendTest {
     var config =
         new LedgerConfig(dir, self, List.of(self), null, () -> Times.micros(Instant.now()));
     try (Ledger ledger = RaftLedger.open(config)) {
+      ledger.allowFounding();
       await().atMost(Duration.ofMinutes(1)).until(() -> ledger.view().health().ready());
       var backend =
           new MonitorBackend(

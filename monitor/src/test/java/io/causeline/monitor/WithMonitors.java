@@ -59,6 +59,7 @@ abstract class WithMonitors {
   ApiClient start(int count) throws IOException {
     int firstPort = freePorts(count * MonitorAddress.PORTS);
     IntStream.range(0, count).forEach(at -> addresses.add(MonitorAddress.local(firstPort, at)));
+    Monitor.allowFounding(config(0).dir());
     for (int at = 0; at < count; at++) {
       monitors.add(Monitor.start(config(at)));
     }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An acknowledged entry is on a majority of disks. If every voter is idle and only a minority of
  * disks went bad, one idle monitor still has the entry, and so the one that reaches furthest has it
  * too. No smaller set will do, since any of its disks may be old without knowing it. A cluster's
- * first start is the same case with no data anywhere.
+ * first start is the same case with no data anywhere, which also takes the operator's word: a
+ * volume that is not mounted looks just like a new one.
  *
  * @param possible whether a new group could be founded once everyone is idle
  * @param proposal what the monitor with the best data should propose; null while it must wait
@@ -171,9 +172,13 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     }
     Set<String> founders = Membership.names(best.voters());
     String differing = names(present, one -> !Membership.names(one.voters()).equals(founders));
-    return differing.isEmpty()
+    if (!differing.isEmpty()) {
+      return differing + " and " + best.self().name() + " were given different lists of monitors";
+    }
+    return present.stream().anyMatch(ReplicaStatus::mayFound)
         ? null
-        : differing + " and " + best.self().name() + " were given different lists of monitors";
+        : "no monitor has any data. If they had some, check that their volumes are mounted; for a"
+            + " new cluster, run `causeline monitors init`";
   }
 
   private static @Nullable String againstRecovery(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param accepted the proposal that this instance has bound itself to
  * @param outage random, and new each time that this process has found a leader or a group
  * @param consent what the operator has told it, if asked to recover
+ * @param mayFound whether the operator has told it that the cluster is new
  */
 public record ReplicaStatus(
     Voter self,
@@ -34,7 +35,8 @@ public record ReplicaStatus(
     Position held,
     @Nullable Proposal accepted,
     long outage,
-    @Nullable Consent consent) {
+    @Nullable Consent consent,
+    boolean mayFound) {
 
   enum Phase {
     /** In no Raft group, so its position stands still. */

@@ -86,6 +86,7 @@ public final class Supervisor implements AutoCloseable {
   private volatile long outage = ThreadLocalRandom.current().nextLong();
   private volatile @Nullable String problem = Views.STARTING.problem();
   private volatile long promised;
+  private volatile boolean mayFound;
 
   /** Set when this instance is about to act in a group. From then on its position may move. */
   private volatile boolean committed;
@@ -178,6 +179,13 @@ public final class Supervisor implements AutoCloseable {
           "the cluster has a majority and needs no recovery; remove or replace a lost monitor");
     }
     return current;
+  }
+
+  /** The word lapses once this monitor has met any data. Returns whether it has some itself. */
+  public boolean allowFounding() {
+    boolean exists = replica.clusterId() != 0 || observer.leader() != null;
+    mayFound = !exists;
+    return exists;
   }
 
   /** Records the operator's word, if it would let the cluster go on. */
@@ -283,8 +291,10 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private void seek(RaftInstance current) throws IOException {
-
     List<ReplicaStatus> answers = survey.take(standing());
+    if (Recovery.best(answers).clusterId() != 0) {
+      mayFound = false;
+    }
     ReplicaStatus leader = leaderAmong(answers).orElse(null);
     Founding own = Objects.requireNonNull(founding);
     Proposal accepted = own.accepted();
@@ -451,6 +461,7 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private void endOutage() {
+    mayFound = false;
     consent = null;
     outage = ThreadLocalRandom.current().nextLong();
   }
@@ -530,7 +541,8 @@ public final class Supervisor implements AutoCloseable {
         held,
         own.accepted(),
         outage,
-        consent);
+        consent,
+        mayFound);
   }
 
   private Optional<ReplicaStatus> leaderAmong(List<ReplicaStatus> answers) {

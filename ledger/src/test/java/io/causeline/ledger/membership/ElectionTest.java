@@ -38,6 +38,6 @@ class ElectionTest {
     Position at = new Position(1, 1, 1);
     Member member = new Member(self.name(), "", "", "", "");
     return new ReplicaStatus(
-        self, member, phase, 7, at, VOTERS, List.of(), 1, false, at, null, 0, null);
+        self, member, phase, 7, at, VOTERS, List.of(), 1, false, at, null, 0, null, false);
   }
 }

@@ -58,6 +58,7 @@ class EnlistingTest {
         at,
         null,
         0,
-        new Consent(List.of("d", "e"), Set.of()));
+        new Consent(List.of("d", "e"), Set.of()),
+        false);
   }
 }

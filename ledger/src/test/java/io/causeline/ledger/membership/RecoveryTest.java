@@ -35,6 +35,26 @@ class RecoveryTest {
   @TempDir Path dir;
 
   @Test
+  void monitorsThatAllLackTheirDataFoundNoClusterUnlessTheyAreToldTo() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      assertThat(cluster.get(0).allowFounding()).as("there is one already").isTrue();
+      cluster.stop(0, 1, 2);
+      for (int i = 0; i < 3; i++) {
+        cluster.wipe(i);
+      }
+      cluster.founds = false;
+      cluster.start(0, 1, 2);
+      for (int i = 0; i < 3; i++) {
+        cluster.awaitProblem(i, "monitors init");
+      }
+
+      assertThat(cluster.get(1).allowFounding()).isFalse();
+
+      cluster.awaitReady();
+    }
+  }
+
+  @Test
   void theLeaderAndAnotherReturnAtOnceWithAnEmptyAndADamagedDisk() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
       int leader = cluster.leader();

@@ -131,6 +131,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public boolean allowFounding() {
+    return true;
+  }
+
+  @Override
   public long outage() {
     throw new UnsupportedOperationException();
   }
