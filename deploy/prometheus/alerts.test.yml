@@ -312,7 +312,7 @@ tests:
         alertname: CauselineWebhookGaveUp
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "A webhook missed a report or gap. It was deleted first, or refused for good; the leader's log has a refused one's id."}
+            exp_annotations: {summary: "A webhook missed a report or gap. It was deleted first, or is refused and offered again; the leader's log has a refused one's id."}
 
   - name: a filling disk and expiring certificates warn
     interval: 1m

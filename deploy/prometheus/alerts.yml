@@ -190,7 +190,7 @@ groups:
         expr: max by (job) (increase(causeline_webhook_given_up_total[1h])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "A webhook missed a report or gap. It was deleted first, or refused for good; the leader's log has a refused one's id."
+          summary: "A webhook missed a report or gap. It was deleted first, or is refused and offered again; the leader's log has a refused one's id."
 
       - alert: CauselineDiskLow
         expr: causeline_monitor_disk_free_bytes < 5 * 2^30

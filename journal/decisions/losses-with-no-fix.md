@@ -1,5 +1,7 @@
 # Losses that have no fix
 
+Most of these were fixed later, each by asking for a word that the table takes as not given. [The index](../README.md#ids) leads to their entries.
+
 Each has a find that is expected to fail. For five of them, two runs need different answers, and nothing that Causeline can see tells them apart.
 
 | Id | One run | The other |

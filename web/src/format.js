@@ -8,9 +8,12 @@ export function plural(number, noun) {
   return `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 }
 
-/** @param {string} time RFC 3339 */
-export function utc(time) {
-  return new Date(time).toISOString().slice(0, 19).replace("T", " ");
+/**
+ * @param {string} time RFC 3339
+ * @param {number} wallClocksAheadMs that of the report or gap, if the time is one of theirs
+ */
+export function utc(time, wallClocksAheadMs = 0) {
+  return new Date(Date.parse(time) + wallClocksAheadMs).toISOString().slice(0, 19).replace("T", " ");
 }
 
 /** Milliseconds since 1970, with the microseconds that Date drops. @param {string} time */

@@ -60,6 +60,7 @@ interface Violation {
   hangsOn?: { gap: string; reason: string; node?: string; lostFrom?: string };
   settledAt: string;
   acknowledgedAt?: string;
+  wallClocksAheadMs?: number;
   events: ChainEvent[];
   links: Link[];
 }
@@ -98,6 +99,7 @@ interface Gap {
   reason: string;
   nodes?: string[];
   beforeJoining?: boolean;
+  wallClocksAheadMs?: number;
   keys?: Values[];
   keyRanges?: number[];
   checkedLate?: Record<string, number>;

@@ -23,3 +23,18 @@ The choice runs once, in a cold JVM, and links several lambdas and a stream. Wha
 The first guess was that the new gap for outages caused the failures of `verdicts-2`, since those runs had a second gap. That was the gap of an agent that joined late: both come with a slow start.
 
 A pause between the two readings themselves still counts, and so does any later step of the wall clock.
+
+## After a step of the wall clocks (oracle-1-adrift)
+
+Cluster time never follows a step, so the times in reports stayed that far from the application's logs.
+
+| Option | Outcome |
+|---|---|
+| Slew cluster time towards the wall clocks | Agents allow for 1 part in 10,000, at which an hour takes over a year. Not built |
+| Change the times that are stored | They would no longer compare with `checkedThrough` or with each other. Not built |
+| Store the distance with each report and gap | Chosen. The leader takes the median of the monitors' wall clocks, so one wrong clock changes nothing |
+
+A report has the distance of its latest change, not of its events' time. Once clocks have been set right, that is the better one. Stories, searches and `status` still use cluster time.
+
+The old test asked `ClusterClock` itself to come back, and gave it no wall clock to come back to. `lab/finds/run oracle-1-adrift` now steps the clocks of real monitors and reads what the command prints.
+`WallClocksTest` covers the store.

@@ -17,6 +17,11 @@ In the find, two archives went from 303 MB to 1 MB, and had 304 MB again 27 s la
 | A monitor deletes its own database first | For a time the reports would be on one disk |
 
 **Why it was undone (vault-4).** It passed over the guard for brief shortages. When another program filled the disks for 25 s of an upgrade, two of three archives were emptied, and 3 of 10 old stories were gone.
-Lost records are worse than an upgrade that waits for room. Dropping only after 30 s of continued want should mend it, and was not finished.
+Lost records are worse than an upgrade that waits for room.
 
-**Tests.** `lab/finds/run cellar-6`, expected to fail, and `lab/finds/run vault-4`.
+**The fix.** The same, but `LedgerClaim` lets the archive owe nothing until the room has been lacking for 30 s. The ledger wants nothing for a moment between two tries, which does not start the count again. A moment with enough room does,
+so a brief shortage in the middle of a long copy costs no slices either.
+
+**Cost.** Such an upgrade takes 30 s longer. All monitors but the proposer drop their oldest volumes at once, so an old slice that the proposer lacks can lose all its copies. It is then a loss, as any slice that no archive holds.
+
+**Tests.** `DiskArchiveTest`, `lab/finds/run cellar-6` and `lab/finds/run vault-4`.

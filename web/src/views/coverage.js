@@ -269,7 +269,7 @@ function drawGaps({ shown: gaps, earlier, none }) {
   const rows = gaps
     .slice(0, GAPS_LISTED)
     .map((gap) => [
-      html("time", {}, utc(gap.head.from)),
+      html("time", {}, utc(gap.head.from, gap.head.wallClocksAheadMs)),
       gap.to && gap.head.to
         ? duration(millis(gap.head.to) - millis(gap.head.from))
         : badge("open", "doubt"),

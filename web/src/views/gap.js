@@ -53,7 +53,7 @@ function drawOthers(others) {
   const rows = others
     .slice(0, PARTS_LISTED)
     .map((gap) => [
-      html("time", {}, utc(gap.from)),
+      html("time", {}, utc(gap.from, gap.wallClocksAheadMs)),
       length(gap),
       gap.rules.join(", "),
       html("div", {}, lateMark([gap]), html("a", { href: `#/gaps/${gap.id}` }, gap.reason)),

@@ -119,7 +119,7 @@ function drawHeading({ report, gapId }, exportTrouble) {
         " could clear it.",
         report.hangsOn && ` Reason: ${report.hangsOn.reason}.`,
         report.hangsOn?.lostFrom &&
-          ` The loss${report.hangsOn.node ? ` on ${report.hangsOn.node}` : ""} began at ${utc(report.hangsOn.lostFrom)} UTC.`,
+          ` The loss${report.hangsOn.node ? ` on ${report.hangsOn.node}` : ""} began at ${utc(report.hangsOn.lostFrom, report.wallClocksAheadMs)} UTC.`,
       ),
     !report.complete && note("The chain is incomplete: its earliest causes are not known."),
     report.neverMatched === true &&
@@ -151,7 +151,7 @@ function drawRule(report) {
     facts({
       Variables: variables.length > 0 && html("code", { class: "list" }, ...variables),
       Traces: traces(report.events),
-      Settled: `${utc(report.settledAt)} UTC`,
+      Settled: `${utc(report.settledAt, report.wallClocksAheadMs)} UTC`,
       Reported: typeof delay === "number" && `${duration(delay)} later`,
       Assumes: report.assumptions?.map((name) => ASSUMPTIONS[name] ?? name).join("; "),
       Losses: report.noLossDiscounted === true && "The history discounted none",

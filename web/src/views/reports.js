@@ -314,7 +314,7 @@ function drawGaps(gaps) {
       gaps
         .slice(-GAPS_SHOWN)
         .map((gap) => [
-          html("time", {}, utc(gap.from)),
+          html("time", {}, utc(gap.from, gap.wallClocksAheadMs)),
           html("div", {}, lateMark([gap]), html("a", { href: `#/gaps/${gap.id}` }, gap.reason)),
           gap.rules.join(", "),
         ]),
@@ -341,7 +341,7 @@ export function reportTable(reports, address) {
   return table(
     ["Settled (UTC)", "Rule", "What happened", "Variables"],
     reports.map((report) => [
-      html("time", {}, utc(report.settledAt)),
+      html("time", {}, utc(report.settledAt, report.wallClocksAheadMs)),
       html("span", { class: "nowrap" }, report.rule),
       html("div", {}, triageBadge(report), html("a", { href: address(report) }, report.summary)),
       html("code", {}, values(report.bindings)),

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import java.util.Optional;
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
@@ -81,7 +82,7 @@ final class Backlog {
     givenUp = cursors.getOrDefault(cursor + GIVEN_UP, 0L);
   }
 
-  /** How many things the receiver with this cursor refused for good, or were deleted first. */
+  /** How many things the receiver with this cursor has blamed, or were deleted first. */
   static long missed(Ledger ledger, String cursor) {
     View view = ledger.view();
     return view.storage().missedBy(cursor).reports()
@@ -177,9 +178,7 @@ final class Backlog {
     if (read >= ledger.view().sequence()) {
       return;
     }
-    Feed feed =
-        new Feed(ledger, ledger.archive(), read, lineage)
-            .giving(EnumSet.allOf(StoredFindings.Written.Kind.class));
+    Feed feed = feedAfter(read);
     for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
       Page page = feed.changes(PAGE);
       // Read after the page, so that it knows every rule that the page names.
@@ -205,20 +204,38 @@ final class Backlog {
   }
 
   private void add(Change change, long nanos) {
-    if (change.report() != null && change.position() > reportsPosted) {
-      waiting.add(News.OfReport.of(change.position(), change.report()));
-    } else if (change.suspect() != null && change.position() > reportsPosted) {
-      waiting.add(News.OfSuspect.of(change.position(), change.suspect()));
-    } else if (change.cleared() != null && change.position() > reportsPosted) {
-      waiting.add(new News.OfCleared(change.position(), change.cleared().id()));
-    } else if (change.confirmed() != null && change.position() > reportsPosted) {
-      waiting.add(new News.OfConfirmed(change.position(), change.confirmed().suspect().id()));
-    } else if (change.gap() != null) {
-      News.OfGap gap = News.OfGap.of(change.position(), change.gap());
-      if (lasting.admit(gap, nanos)) {
-        waiting.add(gap);
-      }
+    News news = newsOf(change);
+    if (news instanceof News.OfGap gap
+        ? lasting.admit(gap, nanos)
+        : change.position() > reportsPosted) {
+      waiting.add(news);
     }
+  }
+
+  private static News newsOf(Change change) {
+    if (change.report() != null) {
+      return News.OfReport.of(change.position(), change.report());
+    } else if (change.suspect() != null) {
+      return News.OfSuspect.of(change.position(), change.suspect());
+    } else if (change.cleared() != null) {
+      return new News.OfCleared(change.position(), change.cleared().id());
+    } else if (change.confirmed() != null) {
+      return new News.OfConfirmed(change.position(), change.confirmed().suspect().id());
+    }
+    return News.OfGap.of(change.position(), Objects.requireNonNull(change.gap()));
+  }
+
+  /** Empty if it has been deleted, or has a later version, which is posted in its own turn. */
+  Optional<News> at(long position) {
+    return feedAfter(position - 1).changes(1).changes().stream()
+        .filter(change -> change.position() == position)
+        .map(Backlog::newsOf)
+        .findAny();
+  }
+
+  private Feed feedAfter(long position) {
+    return new Feed(ledger, ledger.archive(), position, lineage)
+        .giving(EnumSet.allOf(StoredFindings.Written.Kind.class));
   }
 
   private static long before(LongStream positions, long most) {

@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import java.util.OptionalLong;
+import java.util.Objects;
 import io.causeline.ledger.View;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,9 +21,9 @@ import org.slf4j.LoggerFactory;
  * at most one call.
  *
  * <p>A body that is refused is halved until it is taken or holds one item. If the receiver takes a
- * notice of the refusal and then refuses the item once more, the others go on without it. It is
- * given up only if the receiver blames the item, in the same way on both sides of the notice. After
- * a server's error it is offered again for ever.
+ * notice of the refusal and then refuses the item once more, the others go on without it. If the
+ * receiver blames the item, in the same way on both sides of the notice, that joins the {@link
+ * RefusedItems}. After a server's error it is offered again more often, and the webhook is failing.
  */
 final class Webhook implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
@@ -38,6 +40,7 @@ final class Webhook implements Runnable {
   private volatile boolean failing;
 
   private @Nullable Backlog backlog;
+  private @Nullable RefusedItems refusedItems;
   private long resumeAt;
   private int limit = ITEMS_MOST;
 
@@ -54,6 +57,9 @@ final class Webhook implements Runnable {
 
   /** Whether the latest call was a notice that the receiver took. */
   private boolean justNoticed;
+
+  /** Whether the latest call was news that it took, so that a refused item may have a turn. */
+  private boolean justPosted;
 
   /** The statuses with which the receiver has refused the first item, sent alone. */
   private final Set<Integer> refusedWith = new HashSet<>();
@@ -92,10 +98,11 @@ final class Webhook implements Runnable {
       } else if (nanos.getAsLong() - resumeAt >= 0) {
         if (backlog == null || backlog.isOutdated()) {
           backlog = new Backlog(backend.ledger(), receiver.cursor(), receiver.audience());
+          refusedItems = new RefusedItems(backend.ledger(), receiver.cursor(), nanos.getAsLong());
           // The ledger counts what a receiver misses only if it has that receiver's cursors.
           backlog.storeCursors();
         }
-        deliver(backlog);
+        deliver(backlog, Objects.requireNonNull(refusedItems));
         hasAside = backlog.oldestAside() != null;
         backlog.storeCursors();
       }
@@ -110,14 +117,18 @@ final class Webhook implements Runnable {
     }
   }
 
-  private void deliver(Backlog from)
+  private void deliver(Backlog from, RefusedItems blamed)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     List<News> news = from.next(limit, nanos.getAsLong());
     News aside = from.oldestAside();
     boolean noticed = justNoticed;
     justNoticed = false;
+    boolean takesTurn = news.isEmpty() || (!failing && justPosted);
+    justPosted = false;
     if (aside != null && nanos.getAsLong() - asideDueAt >= 0) {
       offerAgain(aside, from);
+    } else if (takesTurn && offeredRefused(from, blamed)) {
+      return;
     } else if (news.isEmpty()) {
       startAfresh();
     } else if (noticeDue != 0) {
@@ -127,13 +138,15 @@ final class Webhook implements Runnable {
       if (answer.accepted()) {
         from.remove(news.size());
         succeed();
+        justPosted = true;
       } else if (!answer.mayBlameTheBody()
           || !(answer.isOwnFault()
               ? noticeTaken
               : noticed && refusedWith.contains(answer.status()))) {
         refused(news.size(), answer);
       } else if (!answer.isOwnFault()) {
-        giveUp(news.get(0), answer);
+        blamed.add(news.get(0).position(), nanos.getAsLong());
+        passOver(news.get(0), answer);
         from.remove(1);
         from.countGivenUp();
       } else if (from.setAside()) {
@@ -168,6 +181,30 @@ final class Webhook implements Runnable {
     } else {
       resumeAt = nanos.getAsLong() + answer.retryAfter().toNanos();
     }
+  }
+
+  /** Returns whether it made a call. */
+  private boolean offeredRefused(Backlog from, RefusedItems blamed)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    OptionalLong due = blamed.due(nanos.getAsLong());
+    if (due.isEmpty()) {
+      return false;
+    }
+    long change = due.getAsLong();
+    News item = from.at(change).orElse(null);
+    if (item == null) {
+      blamed.remove(change);
+      return false;
+    }
+    // This comes first, so that a receiver which hangs up on the item is not asked at every run.
+    blamed.refusedAgain(change, nanos.getAsLong());
+    Receiver.Answer answer = receiver.post(notification(List.of(item)));
+    if (answer.accepted()) {
+      blamed.remove(change);
+    } else {
+      resumeAt = nanos.getAsLong() + answer.retryAfter().toNanos();
+    }
+    return true;
   }
 
   private Notification notification(List<News> news) {
@@ -207,9 +244,9 @@ final class Webhook implements Runnable {
     }
   }
 
-  private void giveUp(News item, Receiver.Answer answer) {
+  private void passOver(News item, Receiver.Answer answer) {
     LOG.error(
-        "gave up posting {}, {}, to the webhook on {}: HTTP {}",
+        "went on without {}, {}, which the webhook on {} refuses with HTTP {}; it is offered again",
         kindOf(item),
         item.id(),
         receiver.host(),

@@ -225,9 +225,7 @@ class WebhookTest {
         .containsEntry(receiver("").cursor(), monitor.ledger().view().sequence());
   }
 
-  /** The open find noted-2. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aReportThatIsRefusedOnlyForAWhileArrives() {
     status = body -> body.contains(Samples.id(92_000)) ? 400 : 204;
     monitor.store(Samples.reports(92_000, 1, "refused"));
@@ -236,6 +234,21 @@ class WebhookTest {
     run(2_000);
 
     assertThat(ids()).contains(Samples.id(92_000));
+  }
+
+  @Test
+  void aNewLeaderOffersWhatWasRefusedAndRepeatsNothingElse() {
+    status = body -> body.contains("unloved") ? 400 : 204;
+    monitor.store(Samples.reports(93_000, 12, "unloved"));
+    monitor.store(Samples.reports(93_100, 1, "plain"));
+    run(1_000);
+    assertThat(webhook.isFailing()).isFalse();
+
+    webhook = newLeader("");
+    status = body -> body.contains(Samples.id(93_000)) ? 400 : 204;
+    run(700);
+
+    assertThat(ids()).hasSize(12).doesNotHaveDuplicates().doesNotContain(Samples.id(93_000));
   }
 
   /** The open find K9-hundred. */

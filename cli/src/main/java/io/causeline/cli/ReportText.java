@@ -51,7 +51,7 @@ final class ReportText {
             ? "no event has ever matched that pattern; is it misspelt?"
             : null);
     page.fact("with", report.bindings().isEmpty() ? null : ChainLayout.values(report.bindings()));
-    page.fact("settled", report.settledAt());
+    page.fact("settled", dated(report.settledAt(), report.wallClocksAheadMs()));
     Trace.of(report.events()).stream()
         .limit(LISTED_MOST)
         .forEach(it -> page.fact("trace", it.id() + (it.sampled() ? "" : " (not sampled)")));
@@ -120,11 +120,18 @@ final class ReportText {
         + (byRule.isEmpty() ? "" : "\n" + table.toString().indent(2));
   }
 
+  /** Readers hold a time against their own logs, and give it back to searches in cluster time. */
+  private static String dated(Instant time, long wallClocksAheadMs) {
+    return wallClocksAheadMs == 0
+        ? time.toString()
+        : time.plusMillis(wallClocksAheadMs) + " (" + time + " in cluster time)";
+  }
+
   static String of(Gap gap) {
     ReportText page = new ReportText((gap.to() == null ? "OPEN GAP " : "GAP ") + gap.reason());
     page.fact("id", gap.id());
-    page.fact("from", gap.from());
-    page.fact("to", gap.to());
+    page.fact("from", dated(gap.from(), gap.wallClocksAheadMs()));
+    page.fact("to", gap.to() == null ? null : dated(gap.to(), gap.wallClocksAheadMs()));
     page.fact("rules", listed(gap.rules()));
     page.fact(
         "nodes", gap.beforeJoining() ? "only those that had not joined" : listed(gap.nodes()));

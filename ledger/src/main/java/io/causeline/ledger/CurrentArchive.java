@@ -97,6 +97,11 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   @Override
+  public List<Long> refusedBy(String consumer, long after, int limit) {
+    return query(archive -> archive.refusedBy(consumer, after, limit));
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return query(StoredFindings::catalog);
   }

@@ -124,6 +124,12 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes);
 
+  /** Adds a change to {@link StoredFindings#refusedBy}, or takes it out. */
+  CompletableFuture<Void> setRefused(String consumer, long change, boolean refused);
+
+  /** Reports and gaps that are stored from now on bear this distance from the wall clocks. */
+  CompletableFuture<Void> noteWallClocks(long aheadMillis);
+
   /**
    * Stores gaps for all that is unchecked up to a time, and that time with them. It goes ahead of
    * this monitor's writes that wait, so that no flood of reports delays it, and is never given up.

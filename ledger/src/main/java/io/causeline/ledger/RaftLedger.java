@@ -289,6 +289,16 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> setRefused(String consumer, long change, boolean refused) {
+    return write(new Command.SetRefused(consumer, change, refused));
+  }
+
+  @Override
+  public CompletableFuture<Void> noteWallClocks(long aheadMillis) {
+    return write(new Command.NoteWallClocks(aheadMillis));
+  }
+
+  @Override
   public CompletableFuture<Void> assign(List<String> workers) {
     return write(new Command.Assign(workers));
   }

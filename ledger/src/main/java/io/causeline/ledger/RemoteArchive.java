@@ -33,7 +33,8 @@ public final class RemoteArchive implements StoredFindings {
     SUSPECT_GROUPS,
     CATALOG,
     VERSIONS,
-    SETS
+    SETS,
+    REFUSED
   }
 
   /** {@code text} is an id, or a search's page. */
@@ -151,6 +152,13 @@ public final class RemoteArchive implements StoredFindings {
   }
 
   @Override
+  public List<Long> refusedBy(String consumer, long after, int limit) {
+    return ask(Kind.REFUSED, consumer, after, limit, null).items().stream()
+        .map(Item::sequence)
+        .toList();
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return ask(Kind.CATALOG, null, 0, 0, null).catalog();
   }
@@ -186,6 +194,11 @@ public final class RemoteArchive implements StoredFindings {
                 : archive.suspects(search, asked.text(), asked.limit());
         yield new Answer(List.of(), page, List.of(), null);
       }
+      case REFUSED ->
+          listing(
+              archive.refusedBy(id, asked.sequence(), asked.limit()).stream()
+                  .map(change -> new Change<>(change, id))
+                  .toList());
       case CATALOG ->
           new Answer(List.of(), null, List.of(), null, archive.catalog(), List.of(), List.of());
       case SETS ->

@@ -1,5 +1,8 @@
 package io.causeline.monitor;
 
+import java.util.stream.LongStream;
+import java.util.Objects;
+import io.causeline.monitor.leader.WallClocks;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
@@ -58,6 +61,7 @@ public final class Exchange {
   private final Outages outages;
   private final WholeCopies wholeCopies;
   private final Resignation resignation;
+  private final WallClocks wallClocks;
   private final DiskProbe diskProbe;
   private long ticks;
   private long starvedAt;
@@ -85,6 +89,7 @@ public final class Exchange {
     wholeCopies = new WholeCopies(around.ledger());
     around.ledger().askBeforeOneLeaves(stages.old::canSpare);
     outages = new Outages(around.ledger(), clock);
+    wallClocks = new WallClocks(around.ledger());
     diskProbe = new DiskProbe(machine::syncDisk);
     resignation = new Resignation(around.ledger(), machine.monotonic());
   }
@@ -117,7 +122,27 @@ public final class Exchange {
       figures.put("ledgerLagMs", Math.max(0, clock.now() - ledgerTime) / 1_000);
     }
     figures.put("clockErrorMicros", clock.error());
+    if (clock.known()) {
+      figures.put(WallClocks.AHEAD, wallClockAheadMillis());
+    }
     return new Heartbeat.Details(agents, figures, stages.keys.costs());
+  }
+
+  private long wallClockAheadMillis() {
+    return (machine.wallClock() - clock.now()) / 1_000;
+  }
+
+  private void compareWallClocks(boolean leads) {
+    if (!leads) {
+      wallClocks.follow();
+      return;
+    }
+    LongStream others =
+        peers.live().stream()
+            .map(peer -> peer.details().figures().get(WallClocks.AHEAD))
+            .filter(Objects::nonNull)
+            .mapToLong(Long::longValue);
+    wallClocks.lead(LongStream.concat(LongStream.of(wallClockAheadMillis()), others).toArray());
   }
 
   void tick() {
@@ -238,6 +263,7 @@ public final class Exchange {
     if (peers.inTouchFor(0) && live.values().stream().allMatch(it -> it.judging().held() == 0)) {
       outages.noneIsJudging();
     }
+    compareWallClocks(leads);
     long sinceOutage = outages.microsSinceLast();
     if (clock.known()) {
       overload.follow(view, live, clock.now(), sinceOutage, starvedAt);

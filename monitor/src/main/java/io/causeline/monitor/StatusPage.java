@@ -98,7 +98,7 @@ final class StatusPage {
       return "this monitor exchanges records with %d of the other %d, and needs %d"
           .formatted(peers.live().size(), peers.members().size() - 1, peers.majority() - 1);
     }
-    return null;
+    return Staleness.problem(view, around.clock().now());
   }
 
   private @Nullable String warning(View view) {
@@ -108,6 +108,7 @@ final class StatusPage {
     return Stream.of(
             stages.rulebook.problem(),
             view.health().warning(),
+            around.clock().known() ? Staleness.warning(view, around.clock().now()) : null,
             credentials == null ? null : credentials.warning(),
             idlers(view),
             stoppedArchives(),

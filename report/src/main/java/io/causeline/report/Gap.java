@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     with the number of triggers that this second pass, too, left unchecked
  * @param beforeJoining whether it is only for triggers on a node that had not joined at their time
  * @param cause null in a gap that a release before 0.6.0 stored
+ * @param wallClocksAheadMs as in a {@link Report}, at the gap's latest change
  */
 public record Gap(
     String id,
@@ -41,7 +42,8 @@ public record Gap(
     @Nullable String incident,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> checkedLate,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeJoining,
-    @Nullable Cause cause) {
+    @Nullable Cause cause,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long wallClocksAheadMs) {
 
   /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
   public static final String DECLARED_LOSS = "loss-";
@@ -66,7 +68,7 @@ public record Gap(
       @Nullable List<Integer> keyRanges,
       List<Report> suspects) {
     this(
-        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of(), false, null);
+        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of(), false, null, 0);
   }
 
   /** What all the parts of one {@link Incident} share. */
@@ -128,7 +130,8 @@ public record Gap(
         incident,
         allChecked,
         beforeJoining && later.beforeJoining,
-        cause);
+        cause,
+        wallClocksAheadMs);
   }
 
   @JsonIgnore
@@ -161,7 +164,8 @@ public record Gap(
         incident,
         checkedLate,
         beforeJoining,
-        cause);
+        cause,
+        wallClocksAheadMs);
   }
 
   public Gap withKeys(@Nullable List<Map<String, Object>> others) {
@@ -178,7 +182,8 @@ public record Gap(
         incident,
         checkedLate,
         beforeJoining,
-        cause);
+        cause,
+        wallClocksAheadMs);
   }
 
   public Gap startingAt(Instant start) {
@@ -203,7 +208,8 @@ public record Gap(
         incident,
         checkedLate,
         beforeJoining,
-        cause);
+        cause,
+        wallClocksAheadMs);
   }
 
   public Gap checkedLateIn(int keyRange, long stillUnchecked) {
@@ -224,7 +230,8 @@ public record Gap(
         incident,
         checked,
         beforeJoining,
-        cause);
+        cause,
+        wallClocksAheadMs);
   }
 
   public Gap partOf(String other) {
@@ -241,7 +248,8 @@ public record Gap(
         other,
         checkedLate,
         beforeJoining,
-        cause);
+        cause,
+        wallClocksAheadMs);
   }
 
   public Gap causedBy(@Nullable Cause why) {
@@ -258,7 +266,12 @@ public record Gap(
         incident,
         checkedLate,
         beforeJoining,
-        why);
+        why,
+        wallClocksAheadMs);
+  }
+
+  public Gap withWallClocksAhead(long millis) {
+    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, incident, checkedLate, beforeJoining, cause, millis);
   }
 
   public Gap onlyBeforeJoining() {
@@ -275,7 +288,8 @@ public record Gap(
         incident,
         checkedLate,
         true,
-        cause);
+        cause,
+        wallClocksAheadMs);
   }
 
   private static <T> @Nullable List<T> widen(@Nullable List<T> first, @Nullable List<T> second) {

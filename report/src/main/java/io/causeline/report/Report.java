@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param clauseFingerprint that of the {@link InstalledClause}; null in a report of a release
  *     before 0.7.0
  * @param triage given by the ledger
+ * @param wallClocksAheadMs what to add to its times to get those of most monitors' wall clocks, as
+ *     the ledger knew it at the report's latest change
  */
 public record Report(
     String id,
@@ -63,7 +65,8 @@ public record Report(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noLossDiscounted,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRootBetween,
     @Nullable String clauseFingerprint,
-    @Nullable Triage triage) {
+    @Nullable Triage triage,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long wallClocksAheadMs) {
 
   /** The rule's history statement is true. */
   public static final String HISTORY = "history";
@@ -168,7 +171,8 @@ public record Report(
         false,
         false,
         null,
-        null);
+        null,
+        0);
   }
 
   /** Whether it is sure enough to wake somebody for. */
@@ -298,6 +302,7 @@ public record Report(
         noLossDiscounted,
         noRootBetween,
         clauseFingerprint,
-        triage);
+        triage,
+        wallClocksAheadMs);
   }
 }

@@ -250,6 +250,16 @@ final class ArchiveReader implements StoredFindings {
   }
 
   @Override
+  public List<Long> refusedBy(String consumer, long after, int limit) {
+    List<Long> changes = new ArrayList<>();
+    reading.ascend(
+        Layout.refusedBy(consumer),
+        Layout.sortable(after + 1),
+        (change, mark) -> changes.add(Layout.number(change)) && changes.size() < limit);
+    return changes;
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return StoredCatalog.read(reading);
   }

@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.DeleteReports.class),
   @JsonSubTypes.Type(Command.AdvanceCursor.class),
   @JsonSubTypes.Type(Command.SetAside.class),
+  @JsonSubTypes.Type(Command.SetRefused.class),
+  @JsonSubTypes.Type(Command.NoteWallClocks.class),
   @JsonSubTypes.Type(Command.AllBack.class),
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
@@ -138,6 +140,10 @@ public sealed interface Command {
   record AdvanceCursor(String consumer, long sequence) implements Command {}
 
   record SetAside(String consumer, long through, List<Long> changes) implements Command {}
+
+  record SetRefused(String consumer, long change, boolean refused) implements Command {}
+
+  record NoteWallClocks(long aheadMillis) implements Command {}
 
   /** The operator's word that every JVM that ran through a recovery has joined again. */
   record AllBack() implements Command {}

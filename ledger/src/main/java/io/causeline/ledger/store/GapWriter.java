@@ -153,8 +153,9 @@ public final class GapWriter {
       }
       head.openLosses = Collections.unmodifiableSet(open);
     }
+    Gap dated = gap.withWallClocksAhead(head.wallClocksAheadMs);
     writing.put(
-        Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists, head.time, proves()));
+        Layout.gap(gap.id()), new StoredGap(++head.sequence, dated, keyLists, head.time, proves()));
     writing.put(Layout.GAP_CHANGES + Layout.sortable(head.sequence), gap.id());
     if (OldEntries.keepsAlertsThroughEdits(head.entryFormat)) {
       UnendedGaps.note(gap, head.time, writing);

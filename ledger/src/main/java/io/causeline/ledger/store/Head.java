@@ -116,6 +116,10 @@ public final class Head implements Cloneable {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   Map<String, List<Long>> unorderedReaches = Map.of();
 
+  /** How far most monitors' wall clocks are ahead of cluster time. It is only shown. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long wallClocksAheadMs;
+
   Membership membership = Membership.NONE;
   List<String> workers = List.of();
 

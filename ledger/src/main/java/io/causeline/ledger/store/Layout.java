@@ -76,15 +76,16 @@ public final class Layout {
       @Nullable Report report,
       @Nullable PackedReport packed,
       long acknowledgedAt,
-      @Nullable Triage triage) {
+      @Nullable Triage triage,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long wallClocksAheadMs) {
     /** As readers get it. */
     Report shown() {
-      return triage == null
+      return triage == null && wallClocksAheadMs == 0
           ? whole()
           : Codec.read(json().getBytes(StandardCharsets.UTF_8), Report.class);
     }
 
-    /** Without its triage. */
+    /** Without its triage, and the wall clocks' distance. */
     Report whole() {
       return packed == null
           ? requireNonNull(report)
@@ -99,7 +100,7 @@ public final class Layout {
     String json() {
       return packed == null
           ? Codec.text(whole())
-          : packed.json(Times.instant(acknowledgedAt), triage);
+          : packed.json(Times.instant(acknowledgedAt), triage, wallClocksAheadMs);
     }
 
     long settledMicros() {
@@ -203,6 +204,11 @@ public final class Layout {
 
   static String setVersions(String set) {
     return SET_VERSIONS + set;
+  }
+
+  /** Followed by the number of each change that this consumer has refused, and has yet to take. */
+  static String refusedBy(String consumer) {
+    return prefix("refused/", consumer);
   }
 
   static String setText(String set, int version) {

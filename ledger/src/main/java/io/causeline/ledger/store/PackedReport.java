@@ -69,12 +69,13 @@ record PackedReport(
   }
 
   /** Its JSON with what the ledger adds, made without parsing the rest. */
-  String json(Instant acknowledgedAt, @Nullable Triage triage) {
+  String json(Instant acknowledgedAt, @Nullable Triage triage, long wallClocksAheadMs) {
     String allButBrace = new String(inflate(), 0, jsonBytes - 1, StandardCharsets.UTF_8);
     return allButBrace
         + ",\"acknowledgedAt\":"
         + Codec.text(acknowledgedAt)
         + (triage == null ? "" : ",\"triage\":" + Codec.text(triage))
+        + (wallClocksAheadMs == 0 ? "" : ",\"wallClocksAheadMs\":" + wallClocksAheadMs)
         + "}";
   }
 

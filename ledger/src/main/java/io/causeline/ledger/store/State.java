@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.StoredWebhook;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
@@ -229,6 +230,15 @@ public final class State {
       if (!webhooks.isOfRemoved(aside.consumer())) {
         head.noteAside(aside);
       }
+    } else if (command instanceof Command.SetRefused item) {
+      String key = Layout.refusedBy(item.consumer()) + Layout.sortable(item.change());
+      if (item.refused() && !webhooks.isOfRemoved(item.consumer())) {
+        writing.mark(key);
+      } else {
+        writing.delete(key);
+      }
+    } else if (command instanceof Command.NoteWallClocks clocks) {
+      head.wallClocksAheadMs = clocks.aheadMillis();
     } else if (command instanceof Command.AdvanceCursor cursor) {
       if (!webhooks.isOfRemoved(cursor.consumer())) {
         head.advance(cursor.consumer(), cursor.sequence());
@@ -258,6 +268,12 @@ public final class State {
   }
 
   private void keep(WebhookList next, Database.Writing writing) {
+    for (StoredWebhook old : webhooks.all()) {
+      if (next.isOfRemoved(old.cursor())) {
+        String refused = Layout.refusedBy(old.cursor());
+        writing.keysUnder(refused).forEach(change -> writing.delete(refused + change));
+      }
+    }
     head.dropConsumers(next::isOfRemoved);
     writing.put(Layout.WEBHOOKS, next);
     webhooks = next;

@@ -56,7 +56,8 @@ class StoredFormatTest {
         "format-6.zip",
         "format-7.zip",
         "format-8.zip",
-        "format-9.zip"
+        "format-9.zip",
+        "format-10.zip"
       })
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
@@ -93,7 +94,7 @@ class StoredFormatTest {
       assertThat(view.openSince()).isEqualTo(OpenSince.of("r1", 7, 6));
       assertThat(view.fleetOff()).isTrue();
       assertThat(view.cursors()).containsEntry("hook", 1L);
-      assertRulesAreTheDefaultSet(ledger, /* hasHistory= */ kept.compareTo("format-6") > 0);
+      assertRulesAreTheDefaultSet(ledger, /* hasHistory= */ !kept.matches("format-[1-5].zip"));
     }
   }
 
@@ -119,7 +120,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-10")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-11")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -138,16 +139,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 10"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 11"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-11"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-12"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 11, from release 9.9");
+          .hasMessageContaining("has stored format 12, from release 9.9");
     }
   }
 

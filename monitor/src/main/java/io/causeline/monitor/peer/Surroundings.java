@@ -29,7 +29,11 @@ public record Surroundings(
         && view.lineageId() == peers.lineage()
         && clock.known()
         && peers.inTouchFor(0)
-        && clock.now() - view.rosterTime() < VIEW_AGE_MICROS_MAX;
+        && isFresh(view, clock.now());
+  }
+
+  public static boolean isFresh(View view, long now) {
+    return now - view.rosterTime() < VIEW_AGE_MICROS_MAX;
   }
 
   /** Whether checking is so late that all work which can wait should do so. */

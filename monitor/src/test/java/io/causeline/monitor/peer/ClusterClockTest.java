@@ -150,18 +150,4 @@ class ClusterClockTest {
   void keepsItsPaceWithOnlyTwoClocks() {
     keepsThePaceOfMostClocksWhileEachIsSlewedInTurn(2, 12);
   }
-
-  /** The open find oracle-1-adrift. */
-  @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void itComesBackToWallClocksThatHaveBeenSetRight() {
-    long[] wrongBy = {-2_000_000};
-    clock.startFrom(() -> LEADER_AHEAD + monotonic + wrongBy[0], OptionalLong::of);
-    wrongBy[0] = 0;
-    for (int second = 0; second < 86_400; second++) {
-      monotonic += 1_000_000;
-      clock.lead(true);
-    }
-    assertThat(Math.abs(clock.now() - LEADER_AHEAD - monotonic)).isLessThan(100_000);
-  }
 }

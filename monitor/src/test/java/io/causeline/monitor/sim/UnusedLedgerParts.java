@@ -131,6 +131,16 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> setRefused(String consumer, long change, boolean refused) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> noteWallClocks(long aheadMillis) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public boolean allowFounding() {
     return true;
   }
