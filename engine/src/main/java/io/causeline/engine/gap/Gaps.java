@@ -77,7 +77,8 @@ final class Gaps {
             incident,
             Map.of(),
             false,
-            reason.cause());
+            reason.cause(),
+            0);
     unsaid.merge(id, gap, Gap::mergedWith);
     return gap;
   }
@@ -98,7 +99,8 @@ final class Gaps {
             whole.incident(),
             Map.of(),
             false,
-            whole.cause());
+            whole.cause(),
+            0);
     unsaid.merge(id, part, Gap::mergedWith);
   }
 
@@ -118,7 +120,8 @@ final class Gaps {
             open.incident(),
             Map.of(),
             false,
-            open.cause());
+            open.cause(),
+            0);
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
   }

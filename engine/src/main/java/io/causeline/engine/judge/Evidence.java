@@ -273,7 +273,8 @@ final class Evidence {
         assumptions.contains(Report.HISTORY) && !DiscountedLosses.any(key, trial),
         inMidFlow,
         check.rule.clauseFingerprints().get(clause.number() - 1),
-        null);
+        null,
+        0);
   }
 
   /** A stored report gains only later matches, so it cannot do without these. */
