@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import java.util.Optional;
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
@@ -13,6 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;

@@ -1,12 +1,12 @@
 package io.causeline.api;
 
-import java.util.OptionalLong;
-import java.util.Objects;
 import io.causeline.ledger.View;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;

@@ -1,9 +1,9 @@
 package io.causeline.cli;
 
-import io.causeline.monitor.Monitor;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
+import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.report.Json;
 import io.causeline.wire.protocol.Credentials;

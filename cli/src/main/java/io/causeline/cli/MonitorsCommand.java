@@ -21,7 +21,6 @@ import picocli.CommandLine.Parameters;
 final class MonitorsCommand {
   private static final long INIT_PAUSE_MILLIS = 500;
 
-
   @Command(
       description =
           "Found a new cluster, once its first five monitors are up. One that exists is left alone.")

@@ -159,7 +159,7 @@ class CommandsTest {
       parts.add(
           new Gap(
               "p" + key, rule, at, at, "missing", null, keys, null, List.of(), "g", Map.of(), false,
-              null));
+              null, 0));
     }
     parts.add(node);
 

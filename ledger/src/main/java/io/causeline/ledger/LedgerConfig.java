@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param dir for this ledger alone
  * @param self the ledger listens on the port of its {@code ledgerAddress}
  * @param founders the first five vote. A new cluster is formed only when those are up, none has any
- *     data and one {@linkplain Ledger#allowFounding may found it}; later they are just the first places to ask for the cluster. A monitor that is
- *     added later is not among them.
+ *     data and one {@linkplain Ledger#allowFounding may found it}; later they are just the first
+ *     places to ask for the cluster. A monitor that is added later is not among them.
  * @param credentials a monitor's credentials folder; needed off loopback
  * @param clock microseconds of cluster time; the leader's stamps each entry
  * @param listeningSince the cluster time since which some monitor has always taken agents, or

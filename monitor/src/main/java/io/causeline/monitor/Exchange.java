@@ -1,8 +1,5 @@
 package io.causeline.monitor;
 
-import java.util.stream.LongStream;
-import java.util.Objects;
-import io.causeline.monitor.leader.WallClocks;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
@@ -13,6 +10,7 @@ import io.causeline.monitor.leader.Resignation;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.UnheardRaces;
+import io.causeline.monitor.leader.WallClocks;
 import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.leader.WholeCopies;
 import io.causeline.monitor.peer.ClusterClock;
@@ -31,6 +29,8 @@ import io.causeline.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * The regular work of the thread on which messages arrive: heartbeats, the time, acknowledgements

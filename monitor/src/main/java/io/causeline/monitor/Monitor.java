@@ -1,8 +1,5 @@
 package io.causeline.monitor;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.io.File;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.ApiServer;
 import io.causeline.ledger.DiskRoom;
@@ -14,6 +11,7 @@ import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Surroundings;
+import java.io.File;
 import java.io.IOError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -25,6 +23,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

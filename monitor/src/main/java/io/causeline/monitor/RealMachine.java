@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.store.LedgerClaim;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.ledger.DiskRoom;
@@ -13,6 +12,7 @@ import io.causeline.monitor.runaway.WarningFile;
 import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.DiskArchive;
 import io.causeline.monitor.store.DiskSegments;
+import io.causeline.monitor.store.LedgerClaim;
 import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.report.Times;
 import java.io.IOException;

@@ -12,7 +12,8 @@ final class Staleness {
   /** If the cause is this monitor's old view, a client should ask another. */
   static @Nullable String problem(View view, long now) {
     return isLate(view, now) && !Surroundings.isFresh(view, now)
-        ? "this monitor's copy of the ledger is %d s old".formatted(seconds(now - view.rosterTime()))
+        ? "this monitor's copy of the ledger is %d s old"
+            .formatted(seconds(now - view.rosterTime()))
         : null;
   }
 

@@ -68,7 +68,8 @@ public record Gap(
       @Nullable List<Integer> keyRanges,
       List<Report> suspects) {
     this(
-        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of(), false, null, 0);
+        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of(), false, null,
+        0);
   }
 
   /** What all the parts of one {@link Incident} share. */
@@ -271,7 +272,21 @@ public record Gap(
   }
 
   public Gap withWallClocksAhead(long millis) {
-    return new Gap(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, incident, checkedLate, beforeJoining, cause, millis);
+    return new Gap(
+        id,
+        rules,
+        from,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        suspects,
+        incident,
+        checkedLate,
+        beforeJoining,
+        cause,
+        millis);
   }
 
   public Gap onlyBeforeJoining() {

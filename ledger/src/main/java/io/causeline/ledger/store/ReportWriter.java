@@ -181,7 +181,14 @@ final class ReportWriter {
 
   private void store(PackedReport report, long acknowledgedAt, @Nullable Triage its) {
     StoredReport stored =
-        new StoredReport(++head.sequence, report.group(), null, report, acknowledgedAt, its, head.wallClocksAheadMs);
+        new StoredReport(
+            ++head.sequence,
+            report.group(),
+            null,
+            report,
+            acknowledgedAt,
+            its,
+            head.wallClocksAheadMs);
     writing.put(Layout.report(report.id()), stored);
     writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
     Layout.indexKeys(stored).forEach(writing::mark);

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.StoredWebhook;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
@@ -10,6 +9,7 @@ import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredRules.Installed;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.migration.OldHead;

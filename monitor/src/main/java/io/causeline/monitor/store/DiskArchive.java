@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -101,8 +100,7 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
     long reserve = DiskRoom.bytesToLeave(folder);
     long spare = free - 2 * reserve;
     // Room that was made for the ledger is none to fetch old slices into.
-    return new Room(
-        claim.isMade() ? Math.min(0, spare) : spare, free > reserve + reserve / 4);
+    return new Room(claim.isMade() ? Math.min(0, spare) : spare, free > reserve + reserve / 4);
   }
 
   @Override

@@ -43,7 +43,8 @@ class DiskArchiveTest {
   }
 
   @Test
-  void anArchiveThatIsNotOpenMakesWayForTheLedgerOnlyIfThatHelpsAndTheWantLasts() throws IOException {
+  void anArchiveThatIsNotOpenMakesWayForTheLedgerOnlyIfThatHelpsAndTheWantLasts()
+      throws IOException {
     // It has no blocks, and is so large that others' use of this disk does not matter.
     long size = 1L << 40;
     Path volume = folder.resolve("f000000000000007-0.slices");

@@ -1,7 +1,5 @@
 package io.causeline.recorder.shipper.recovery;
 
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFileAttributes;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.causeline.recorder.Log;
@@ -11,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.List;

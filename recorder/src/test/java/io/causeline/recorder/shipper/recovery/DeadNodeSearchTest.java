@@ -278,7 +278,8 @@ class DeadNodeSearchTest {
 
   @ParameterizedTest(name = "by the host's command: {0}")
   @ValueSource(booleans = {false, true})
-  void aNoteThatItsFolderRefusesIsToldOnlyByAFinderWithThatFolder(boolean command) throws Exception {
+  void aNoteThatItsFolderRefusesIsToldOnlyByAFinderWithThatFolder(boolean command)
+      throws Exception {
     Path spool = Files.createFile(root.resolve("spool"));
     SpoolFolder folder = new SpoolFolder(spool);
     folder.noteUnheard(new UnheardNote("jobs", 5, beforeASuspendOfAnHour()));
