@@ -30,6 +30,7 @@ final class ClassWeaver extends ClassVisitor {
   private final List<Graft> grafts;
   private final List<Site> sites;
   private final Map<String, Type> fields = new HashMap<>();
+  private final List<MethodNode> outlines = new ArrayList<>();
 
   ClassWeaver(byte[] classFile, List<Graft> grafts, List<Site> sites) {
     super(Opcodes.ASM9);
@@ -60,7 +61,16 @@ final class ClassWeaver extends ClassVisitor {
         all.add(Type.getInternalName(graft.face));
       }
     }
-    super.visit(version, access, name, signature, parent, all.toArray(new String[0]));
+    super.visit(versionFor(version), access, name, signature, parent, all.toArray(new String[0]));
+  }
+
+  /** A graft may need {@code invokedynamic}, and Java 7's verifier needs Java 6's frames. */
+  private static int versionFor(int version) {
+    int major = version & 0xFFFF;
+    if (major < Opcodes.V1_6) {
+      throw new IllegalArgumentException("it was compiled for Java 5 or older");
+    }
+    return major == Opcodes.V1_6 ? Opcodes.V1_7 : version;
   }
 
   @Override
@@ -100,13 +110,34 @@ final class ClassWeaver extends ClassVisitor {
       public void visitEnd() {
         if (!onlyCallsItsNamesake(this)) {
           for (Site site : matching) {
-            HookedMethod.weave(reader.getClassName(), fields, this, site);
-            Objects.requireNonNull(hooked.get(site)).add(Site.plainName(name));
+            if (weave(this, site)) {
+              Objects.requireNonNull(hooked.get(site)).add(Site.plainName(name));
+            }
           }
         }
         accept(out);
       }
     };
+  }
+
+  /** False if the method lacks the instruction that the hook is to surround. */
+  private boolean weave(MethodNode method, Site site) {
+    String owner = reader.getClassName();
+    if (site.hook().at().isEmpty()) {
+      HookedMethod.weave(owner, fields, method, site);
+      return true;
+    }
+    int before = outlines.size();
+    for (AbstractInsnNode step : method.instructions.toArray()) {
+      String member = Outline.memberOf(step);
+      if (member != null && site.isAt(member)) {
+        String name = "causeline$" + outlines.size();
+        MethodNode moved = Outline.move(owner, method, step, name, site.needsThis());
+        HookedMethod.weaveOutline(owner, fields, moved, site);
+        outlines.add(moved);
+      }
+    }
+    return outlines.size() > before;
   }
 
   /**
@@ -130,6 +161,7 @@ final class ClassWeaver extends ClassVisitor {
     for (Graft graft : grafts) {
       graft.addTo(new AddedFields(cv, reader.getClassName(), fields));
     }
+    outlines.forEach(method -> method.accept(cv));
     super.visitEnd();
   }
 }

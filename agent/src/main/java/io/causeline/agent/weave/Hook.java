@@ -36,6 +36,14 @@ public @interface Hook {
   /** The position of a {@link Runnable} parameter, where that is needed too. */
   int runnableAt() default -1;
 
+  /**
+   * If given, the advice surrounds each call of this method, or read of this field, inside the
+   * hooked methods. The name may follow the end of its class's name and a dot. The arguments are
+   * then that instruction's operands, beginning with its receiver. It cannot be used in the JDK's
+   * classes, or in a constructor.
+   */
+  String at() default "";
+
   /** Whether a listed class may lack the method. Otherwise the node is blind if one does. */
   boolean optional() default false;
 

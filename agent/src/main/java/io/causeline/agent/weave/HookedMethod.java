@@ -80,6 +80,19 @@ final class HookedMethod {
     new HookedMethod(owner, fields, method).weave(site);
   }
 
+  /** The same for an {@link Outline}, whose last parameter stands for the receiver. */
+  static void weaveOutline(String owner, Map<String, Type> fields, MethodNode method, Site site) {
+    HookedMethod hooked = new HookedMethod(owner, fields, method);
+    hooked.thisSlot = site.needsThis() ? method.maxLocals - 1 : NONE;
+    hooked.weave(site);
+  }
+
+  static boolean isOfThis(Annotation mark) {
+    return mark instanceof Advice.This
+        || mark instanceof Advice.FieldValue
+        || mark instanceof Advice.InheritedField;
+  }
+
   private void weave(Site site) {
     Method enter = site.enter();
     Method exit = site.exit();
@@ -117,7 +130,7 @@ final class HookedMethod {
       replace(code, enteredSlot, enteredType, argumentSlots[replaced], parameters[replaced], done);
     }
     List<Object> own = new ArrayList<>();
-    if (thisSlot != NONE) {
+    if ((method.access & Opcodes.ACC_STATIC) == 0) {
       own.add(isConstructor() ? Opcodes.UNINITIALIZED_THIS : owner);
     }
     for (Type parameter : parameters) {
@@ -131,9 +144,8 @@ final class HookedMethod {
   private void copyFor(Bytecode code, Method exit) {
     for (Annotation[] marks : exit.getParameterAnnotations()) {
       Annotation mark = marks[0];
-      boolean needsThis = mark instanceof Advice.This || mark instanceof Advice.FieldValue;
-      if (needsThis && thisSlot == 0 && !isConstructor()) {
-        code.load(0, OBJECT_TYPE);
+      if (isOfThis(mark) && thisSlot != NONE && thisSlot < ownSlots && !isConstructor()) {
+        code.load(thisSlot, OBJECT_TYPE);
         thisSlot = store(code, Type.getObjectType(owner));
       }
       for (int i = 0; i < parameters.length; i++) {

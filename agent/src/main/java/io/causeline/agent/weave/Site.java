@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -51,7 +52,8 @@ public final class Site {
     List<String> missing = new ArrayList<>();
     for (MethodEntry entry : entries) {
       if (!hook.optional() && entry.isMissing(className, hooked)) {
-        missing.addAll(entry.names());
+        String inside = hook.at().isEmpty() ? "" : " that uses " + hook.at();
+        missing.add(String.join(" or ", entry.names()) + inside);
       }
     }
     return missing;
@@ -73,6 +75,19 @@ public final class Site {
                 && ("." + parameters[0].getClassName()).endsWith("." + hook.first())))
         && (hook.runnableAt() < 0
             || parameters[hook.runnableAt()].equals(Type.getType(Runnable.class)));
+  }
+
+  /** Whether {@link Hook#at} names this member, as {@link Outline#memberOf} gives it. */
+  boolean isAt(String member) {
+    return member.endsWith(hook.at().contains(".") ? hook.at() : "." + hook.at());
+  }
+
+  /** Whether the advice takes the hooked method's receiver, or a field of it. */
+  boolean needsThis() {
+    return Stream.of(enter(), exit())
+        .filter(Objects::nonNull)
+        .flatMap(advice -> Stream.of(advice.getParameterAnnotations()))
+        .anyMatch(marks -> HookedMethod.isOfThis(marks[0]));
   }
 
   @Nullable Method enter() {
