@@ -1,11 +1,16 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.GuavaFutures;
+import io.causeline.agent.trace.tasks.GuestTask;
 import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.tasks.PeriodicRuns;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -16,7 +21,6 @@ import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class GuavaHooks {
   private static final String GUAVA = GuavaFutures.PACKAGE;
   private static final String FUTURE = GUAVA + "AbstractFuture";
+
+  /** Before Guava 19, a future keeps its listeners in {@link #LISTENERS} instead. */
+  private static final String ENTRY = FUTURE + "$Listener";
+
+  private static final String OLD_COUNT = GUAVA + "Futures$CombinedFuture";
+  private static final String SEQUENTIAL = GUAVA + "SequentialExecutor";
   private static final String COUNT = GUAVA + "AggregateFutureState";
 
   /** The listeners of any other future, such as a {@code ListenableFutureTask}. */
@@ -52,7 +62,7 @@ public final class GuavaHooks {
   }
 
   /** Before Guava 19 a future cannot do this. */
-  @Hook(in = FUTURE, method = "setFuture", optional = true)
+  @Hook(in = FUTURE, method = "setFuture", neededWith = ENTRY)
   public static final class DelegateListenable {
     @OnMethodEnter
     public static void enter(@This Future<?> future, @Argument(0) @Nullable Future<?> source) {
@@ -62,23 +72,63 @@ public final class GuavaHooks {
     }
   }
 
-  @Hook(in = FUTURE, method = "addListener")
+  @Hook(
+      in = {FUTURE, LISTENERS},
+      method = "addListener|add")
   public static final class AddListener {
-    @OnMethodEnter(replacesArgument = 1)
-    public static @Nullable Executor enter(
-        @This Noted future, @Argument(1) @Nullable Executor executor) {
-      return executor == null ? null : GuavaFutures.listen(future, executor);
+    @OnMethodEnter
+    public static void enter(@This Noted future) {
+      GuavaFutures.beginAdding(future);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit() {
+      GuavaFutures.endAdding();
     }
   }
 
-  @Hook(in = LISTENERS, method = "add")
-  public static final class AddToList {
-    @OnMethodEnter(replacesArgument = 1)
-    public static @Nullable Executor enter(
-        @This Noted list, @Argument(1) @Nullable Executor executor) {
-      return AddListener.enter(list, executor);
+  /** An entry with no listener marks the list of a complete future. */
+  @Hook(
+      in = {ENTRY, LISTENERS + "$RunnableExecutorPair"},
+      method = Hook.CONSTRUCTOR,
+      first = "Runnable")
+  public static final class KeepListener {
+    @OnMethodExit
+    public static void exit(@This Holder entry, @Argument(0) @Nullable Object listener) {
+      if (listener != null) {
+        GuavaFutures.keep(entry);
+      }
     }
   }
+
+  /** Guava reads an entry's executor only to call {@link RunListener} with it. */
+  @Hook(in = FUTURE, method = "complete", at = "executor", neededWith = ENTRY)
+  public static class TakeListener {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder entry) {
+      GuavaFutures.take(entry);
+    }
+  }
+
+  @Hook(in = LISTENERS, method = "execute", at = "executor")
+  public static final class TakeFromList extends TakeListener {}
+
+  /** The listener runs in the continuation, or is a task that the continuation gives. */
+  @Hook(in = FUTURE, method = "executeListener", neededWith = ENTRY)
+  public static class RunListener {
+    @OnMethodEnter
+    public static @Nullable Frame enter() {
+      return GuavaFutures.beginListener();
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Frame frame) {
+      Continuation.endCallback(frame);
+    }
+  }
+
+  @Hook(in = LISTENERS, method = "executeListener")
+  public static final class RunFromList extends RunListener {}
 
   @Hook(in = LISTENERS, method = "execute")
   public static final class RunList {
@@ -119,8 +169,19 @@ public final class GuavaHooks {
     }
   }
 
+  @Hook(in = OLD_COUNT, method = "init")
+  public static final class BeginOldCount {
+    @OnMethodEnter
+    public static void enter(@This Holder count) {
+      GuavaFutures.beginCount(count);
+    }
+  }
+
+  @Hook(in = OLD_COUNT, method = "setOneValue", at = "decrementAndGet")
+  public static final class CountOldPart extends CountPart {}
+
   @Hook(in = COUNT, method = "decrementRemainingAndGet")
-  public static final class CountPart {
+  public static class CountPart {
     @OnMethodEnter
     public static void enter(@This Holder count) {
       GuavaFutures.countPart(count);
@@ -135,7 +196,7 @@ public final class GuavaHooks {
   }
 
   /** A Guava without this method gives every part a listener. */
-  @Hook(in = GUAVA + "AggregateFuture", method = "processCompleted", optional = true)
+  @Hook(in = GUAVA + "AggregateFuture", method = "processCompleted", neededWith = GUAVA + "AggregateFuture$ReleaseResourcesReason")
   public static final class HaveAllParts {
     @OnMethodEnter
     public static void enter(
@@ -149,22 +210,47 @@ public final class GuavaHooks {
     }
   }
 
-  /** Its one task on the executor below runs all that is queued, whoever gave it. */
-  @Hook(in = GUAVA + "SequentialExecutor", method = "execute")
+  @Hook(in = SEQUENTIAL, method = "execute", at = "add")
   public static final class ExecuteInSequence {
-    @OnMethodEnter(replacesArgument = 0)
-    public static @Nullable Runnable enter(
-        @This Object executor, @Argument(0) @Nullable Runnable task) {
-      return task == null ? null : Tasks.wrapInSequence(executor, task);
+    @OnMethodEnter
+    public static void enter(@Argument(1) Object task, @This Object executor) {
+      Tasks.give(executor, task);
+    }
+  }
+
+  /** Its one task on the executor below runs all that is queued, whoever gave it. */
+  @Hook(in = SEQUENTIAL + "$QueueWorker", method = "workOnQueue", at = "Runnable.run")
+  public static final class RunInSequence {
+    @OnMethodEnter
+    public static GuestTask enter(@Argument(0) Object task, @FieldValue("this$0") Object executor) {
+      return GuestTask.begin(Tasks.takeBack(executor, task), task, PeriodicRuns.of(executor));
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable GuestTask run) {
+      GuestTask.end(run);
     }
   }
 
   /** It puts off a task that would run inside another. */
   @Hook(in = GUAVA + "ExecutionSequencer$TaskNonReentrantExecutor", method = "execute")
   public static final class ExecuteUnnested {
-    @OnMethodEnter(replacesArgument = 0)
-    public static Runnable enter(@Argument(0) Runnable task) {
-      return Tasks.wrapAsGuest(task);
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder task) {
+      GuestTask.give(task);
+    }
+  }
+
+  @Hook(in = GUAVA + "TrustedListenableFutureTask", method = "run")
+  public static final class RunUnnested {
+    @OnMethodEnter
+    public static @Nullable GuestTask enter(@This Holder task) {
+      return GuestTask.beginIfGiven(task);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable GuestTask run) {
+      GuestTask.end(run);
     }
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 public final class Framework {
   /** Hooks name the classes of other libraries in full. No package of the framework begins so. */
   private static final List<String> LIBRARIES =
-      List.of("org.", "jdk.", "io.grpc.", "play.", "sun.", "com.google.");
+      List.of("org.", "jdk.", "io.grpc.", "play.", "sun.", "com.");
 
   /** The probe's actors and messages count as the framework's, so they leave no record. */
   private static final String PROBE = "io.causeline.probe.";
@@ -31,9 +31,14 @@ public final class Framework {
     return className.startsWith("java.") || className.startsWith("scala.");
   }
 
+  /** Whether a name that a hook gives is in full, and not one below the root package. */
+  public static boolean isOutside(String name) {
+    return isPlatform(name) || startsWithAny(name, LIBRARIES);
+  }
+
   /** The full names that a name below the root package can have. */
   public static List<String> qualify(String name) {
-    return isPlatform(name) || startsWithAny(name, LIBRARIES)
+    return isOutside(name)
         ? List.of(name)
         : TypeNames.ROOTS.stream().map(root -> root + name).toList();
   }

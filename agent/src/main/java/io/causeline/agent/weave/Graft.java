@@ -82,8 +82,14 @@ enum Graft {
       "pattern.CircuitBreaker",
       "persistence.SnapshotProtocol$SaveSnapshot",
       "stream.impl.fusing.GraphStages$SingleSource",
-      "com.google.common.util.concurrent.AggregateFutureState",
       "remote.artery.Association"),
+  GUAVA(
+      Holder.class,
+      "com.google.common.util.concurrent.AbstractFuture$Listener",
+      "com.google.common.util.concurrent.AggregateFutureState",
+      "com.google.common.util.concurrent.ExecutionList$RunnableExecutorPair",
+      "com.google.common.util.concurrent.Futures$CombinedFuture",
+      "com.google.common.util.concurrent.TrustedListenableFutureTask"),
   KAFKA(
       Holder.class,
       "org.apache.kafka.clients.producer.KafkaProducer",
@@ -183,7 +189,7 @@ enum Graft {
         PARCEL.addTo(type);
         type.variable("causelineSeen", boolean.class);
       }
-      case HOLDER, SELDOM_CARRIER, KAFKA, CALL, ENVELOPE -> holder(type);
+      case HOLDER, SELDOM_CARRIER, GUAVA, KAFKA, CALL, ENVELOPE -> holder(type);
       case ACTOR -> {
         holder(type);
         type.variable("causelineQuiet", boolean.class);

@@ -47,7 +47,10 @@ public @interface Hook {
   /** Whether a listed class may lack the method. Otherwise the node is blind if one does. */
   boolean optional() default false;
 
-  /** The library, if any, that is distrusted if this cannot be woven. Else the node is blind. */
+  /** A class that only those releases have in which the methods must exist. */
+  String neededWith() default "";
+
+  /** The library that is distrusted if this cannot be woven, where the class does not tell. */
   Library[] library() default {};
 
   /** The part of the start-up probe that must make this hook fire. */

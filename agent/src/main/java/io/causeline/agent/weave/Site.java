@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -48,10 +49,12 @@ public final class Site {
   }
 
   /** What it needs of a class, besides these methods that it was woven into. */
-  List<String> missing(String className, Set<String> hooked) {
+  List<String> missing(String className, Set<String> hooked, Predicate<String> has) {
     List<String> missing = new ArrayList<>();
     for (MethodEntry entry : entries) {
-      if (!hook.optional() && entry.isMissing(className, hooked)) {
+      if (!hook.optional()
+          && entry.isMissing(className, hooked)
+          && (hook.neededWith().isEmpty() || has.test(hook.neededWith()))) {
         String inside = hook.at().isEmpty() ? "" : " that uses " + hook.at();
         missing.add(String.join(" or ", entry.names()) + inside);
       }

@@ -1,39 +1,48 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
-/** Rewrites the few classes that have hooks as they load. Any other costs a look at its name. */
+/**
+ * Rewrites the few classes that have hooks as they load. Any other costs a look at its name. A
+ * {@link Release} that does not fit its hooks loads unchanged, and the node is then a gap.
+ */
 public final class Weaver implements ClassFileTransformer {
   /** What is done to a class: by its name in the class file. */
-  private final Map<String, Target> targets = new HashMap<>();
+  private final Map<String, Target> targets = new LinkedHashMap<>();
 
-  private static final class Target {
-    final List<Site> sites = new ArrayList<>();
-    final List<Graft> grafts = new ArrayList<>();
-  }
+  /** Whether each artifact fits, for those that a loader has begun to load. */
+  private final IdentityTable<Map<Artifact, Boolean>> verdicts = new IdentityTable<>();
+
+  /** The targets that have passed by, or that were loaded before the agent. */
+  private final Set<String> seen = ConcurrentHashMap.newKeySet();
+
+  private @Nullable Instrumentation jvm;
 
   public Weaver(List<Site> sites) {
-    targets.put(ClosedLoaders.OWNER, new Target());
+    targetsFor(ClosedLoaders.OWNER.replace('/', '.'));
     for (Graft graft : Graft.values()) {
       for (String type : graft.classes) {
         for (Target target : targetsFor(type)) {
@@ -46,6 +55,11 @@ public final class Weaver implements ClassFileTransformer {
         for (Target target : targetsFor(type)) {
           target.sites.add(site);
         }
+      }
+    }
+    for (Target target : List.copyOf(targets.values())) {
+      if (target.artifact != Artifact.JDK) {
+        Signs.classesOf(Artifact.asHooksName(target.name)).forEach(this::targetsFor);
       }
     }
   }
@@ -79,12 +93,16 @@ public final class Weaver implements ClassFileTransformer {
     // Another agent may have loaded these. Their methods can be hooked, but they can gain no field.
     Set<Class<?>> loaded = new HashSet<>();
     for (Class<?> type : instrumentation.getAllLoadedClasses()) {
-      if (type.getClassLoader() == null && targets.containsKey(Type.getInternalName(type))) {
-        loaded.add(type);
+      if (targets.containsKey(Type.getInternalName(type))) {
+        seen.add(type.getName());
+        if (type.getClassLoader() == null) {
+          loaded.add(type);
+        }
       }
     }
     // A transformer cannot load a class that it needs for every class.
     var unusedAnswer = Scala3Modules.untested("");
+    jvm = instrumentation;
     instrumentation.addTransformer(this);
     if (!loaded.isEmpty()) {
       instrumentation.addTransformer(forLoaded(loaded), true);
@@ -98,6 +116,7 @@ public final class Weaver implements ClassFileTransformer {
             ForkJoinPool.class,
             ForkJoinTask.class,
             ForkJoinWorkerThread.class,
+            LinkedBlockingDeque.class,
             ScheduledThreadPoolExecutor.class);
   }
 
@@ -113,9 +132,14 @@ public final class Weaver implements ClassFileTransformer {
       Node.blind(Scala3Modules.refusal(untested));
     }
     Target target = targets.get(name);
-    return target == null || name == null
-        ? null
-        : weave(loader, name, bytes, target.grafts, target.sites);
+    if (target == null) {
+      return null;
+    }
+    seen.add(target.name);
+    if (target.artifact != Artifact.JDK && !(fits(loader, target.artifact) && target.isChanged())) {
+      return null;
+    }
+    return weave(loader, target, bytes, false);
   }
 
   /** The internal names of the classes that it rewrites. */
@@ -133,7 +157,7 @@ public final class Weaver implements ClassFileTransformer {
           @Nullable ProtectionDomain domain,
           byte[] bytes) {
         Target target = types.contains(redefined) ? targets.get(name) : null;
-        return target == null ? null : weave(loader, name, bytes, List.of(), target.sites);
+        return target == null ? null : weave(loader, target, bytes, true);
       }
     };
   }
@@ -141,50 +165,53 @@ public final class Weaver implements ClassFileTransformer {
   private List<Target> targetsFor(String type) {
     List<Target> result = new ArrayList<>();
     for (String name : Framework.qualify(type)) {
-      result.add(targets.computeIfAbsent(name.replace('.', '/'), unused -> new Target()));
+      result.add(targets.computeIfAbsent(name.replace('.', '/'), unused -> new Target(name)));
     }
     return result;
   }
 
   private static byte @Nullable [] weave(
-      @Nullable ClassLoader loader,
-      String internalName,
-      byte[] bytes,
-      List<Graft> grafts,
-      List<Site> sites) {
-    String name = internalName.replace('/', '.');
+      @Nullable ClassLoader loader, Target target, byte[] bytes, boolean isLoaded) {
+    Target.Attempt attempt = target.weave(loader, bytes, isLoaded, sign -> false);
+    return attempt.fits() ? attempt.woven() : null;
+  }
+
+  /** It takes no lock, since a loader may hold its own. Two threads come to the same verdict. */
+  private boolean fits(@Nullable ClassLoader loader, Artifact artifact) {
+    Map<Artifact, Boolean> known =
+        Objects.requireNonNull(
+            verdicts.update(
+                loader == null ? this : loader,
+                old -> old == null ? new ConcurrentHashMap<>() : old));
+    Boolean fits = known.get(artifact);
+    if (fits == null) {
+      fits = check(new Release(loader), artifact);
+      known.put(artifact, fits);
+    }
+    return fits;
+  }
+
+  private boolean check(Release release, Artifact artifact) {
     try {
-      // Where the loader hides the agent, the rewritten class would fail to link.
-      if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {
-        throw new LinkageError("its class loader has another copy of the agent");
+      if (artifact == Artifact.FRAMEWORK) {
+        // A JVM with no framework is no node, so the JDK's check can wait until now.
+        var unused = release.fits(Artifact.JDK, targets.values());
       }
-      ClassWeaver weaver = new ClassWeaver(bytes, grafts, sites);
-      byte[] woven = weaver.weave();
-      for (Map.Entry<Site, Set<String>> hooked : weaver.hooked.entrySet()) {
-        Site site = hooked.getKey();
-        List<String> missing = site.missing(name, hooked.getValue());
-        if (!missing.isEmpty()) {
-          miss(site, name + " has no method " + String.join(" or ", missing));
-        }
-      }
-      return woven;
+      boolean fits = release.fits(artifact, targets.values());
+      noticeUnseen();
+      return fits;
     } catch (Throwable failure) {
-      String reason = name + " could not be hooked: " + failure;
-      if (sites.isEmpty()) {
-        Node.unhooked(reason);
-      }
-      for (Site site : sites) {
-        miss(site, reason);
-      }
-      return null;
+      return artifact.miss(null, "its class files could not be read: " + failure);
     }
   }
 
-  private static void miss(Site site, String reason) {
-    if (site.hook().library().length == 0) {
-      Node.unhooked(reason);
-    } else {
-      site.hook().library()[0].distrust(reason);
+  /** The JVM shows a transformer no class that a loader first needs while it finds a file. */
+  private void noticeUnseen() {
+    for (Class<?> type : Objects.requireNonNull(jvm).getAllLoadedClasses()) {
+      Target target = targets.get(type.getName().replace('.', '/'));
+      if (target != null && seen.add(target.name) && target.isChanged()) {
+        var unused = target.missWhole(target.name + " was loaded while another class was woven");
+      }
     }
   }
 }

@@ -4,7 +4,7 @@ import io.causeline.agent.trace.Node;
 import java.util.regex.Pattern;
 
 /**
- * A library that carries order between services. Its hooks rest on private code that the start-up
+ * A library that carries order between services or threads. Its hooks rest on private code that the start-up
  * probe cannot run, so its version is checked, and so is that they fire when it is used.
  */
 @SuppressWarnings("ImmutableEnumChecker") // There is one state for each library and JVM.
@@ -13,7 +13,8 @@ public enum Library {
   FRAMEWORK_HTTP("the framework's HTTP"),
   JDK_HTTP("the JDK's HTTP"),
   GRPC("grpc-java"),
-  PLAY("Play or AsyncHttpClient");
+  PLAY("Play or AsyncHttpClient"),
+  GUAVA("Guava");
 
   private final String artifact;
   private final String knownVersions;
@@ -30,9 +31,13 @@ public enum Library {
     this.hasPublicHooks = hasPublicHooks;
   }
 
-  /** A library of calls. Without its hooks, its exits and entrances have no records. */
+  /** Without the hooks of such a library, nothing shows that it has carried order. */
   Library(String name) {
     this(name, ".*", false);
+  }
+
+  public boolean hasPublicHooks() {
+    return hasPublicHooks;
   }
 
   /** False once the hooks on its private code must not be believed. */

@@ -34,12 +34,7 @@ public final class Firing implements Runnable {
   private final Runnable task;
   private final @Nullable PeriodicRuns runs;
 
-  /** Whether it runs inside a task that may be somebody else's. */
-  private final boolean isGuest;
-
-  private Firing(
-      @Nullable SetUp setUp, Runnable task, @Nullable PeriodicRuns runs, boolean isGuest) {
-    this.isGuest = isGuest;
+  private Firing(@Nullable SetUp setUp, Runnable task, @Nullable PeriodicRuns runs) {
     this.runs = runs;
     this.setUp = setUp;
     this.task = task;
@@ -57,15 +52,11 @@ public final class Firing implements Runnable {
     SetUp setUp = SetUp.unlessPastless(frame, BuiltIn.TIMER);
     return setUp == null && frame.isFrameworks()
         ? task
-        : new Firing(setUp, task, new PeriodicRuns(), false).disguised();
+        : new Firing(setUp, task, new PeriodicRuns()).disguised();
   }
 
   static Runnable of(SetUp setUp, Runnable task) {
-    return new Firing(setUp, task, null, false).disguised();
-  }
-
-  static Runnable asGuest(@Nullable SetUp setUp, Runnable task, @Nullable PeriodicRuns runs) {
-    return new Firing(setUp, task, runs, true);
+    return new Firing(setUp, task, null).disguised();
   }
 
   @Override
@@ -102,8 +93,7 @@ public final class Firing implements Runnable {
     Frame frame = null;
     if (setUp != null) {
       frame = Continuation.beginTask(setUp, task);
-    } else if (isGuest
-        || !Frames.current().top().hasPast()
+    } else if (!Frames.current().top().hasPast()
         || Frames.current().top().isFrameworks()) {
       // The scheduler goes on to set up the next run, which this one must not cause. With no delay,
       // the first run can take place inside the scheduler's own frame.
@@ -121,11 +111,7 @@ public final class Firing implements Runnable {
         runs.end();
       }
     } finally {
-      if (isGuest) {
-        Continuation.endCallback(frame);
-      } else {
-        Continuation.end(frame);
-      }
+      Continuation.end(frame);
     }
   }
 

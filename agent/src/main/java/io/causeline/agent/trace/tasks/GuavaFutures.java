@@ -2,7 +2,6 @@ package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
@@ -12,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,42 +41,41 @@ public final class GuavaFutures {
     volatile boolean hasEarlyParts;
   }
 
-  /**
-   * Stands in for a listener's executor. The listener then runs in the continuation, or is a task
-   * that it gives. Executors show their tasks to their users, so the listener itself is not
-   * wrapped.
-   */
-  private record Continuing(Noted future, SetUp setUp, Executor executor) implements Executor {
-    @Override
-    public void execute(Runnable listener) {
-      Frame frame = null;
-      try {
-        frame = Continuation.begin(setUp, completionOf(future), null, null);
-      } catch (Throwable failure) {
-        Node.hookFailed(failure);
-      }
-      try {
-        executor.execute(listener);
-      } finally {
-        try {
-          Continuation.endCallback(frame);
-        } catch (Throwable failure) {
-          Node.hookFailed(failure);
-        }
-      }
-    }
+  /** Who has added a listener, and to what. It has no set-up if it is part of its cache's work. */
+  private record Listening(Noted future, @Nullable SetUp setUp) {}
 
-    @Override
-    public String toString() {
-      return executor.toString();
-    }
-  }
+  /** The listener that a thread is adding, or is about to run. */
+  private static final ThreadLocal<@Nullable Listening> IN_HAND = new ThreadLocal<>();
 
   private GuavaFutures() {}
 
-  /** Sets a listener up, and returns the executor that is to be given it. */
-  public static Executor listen(Noted future, Executor executor) {
-    return isCacheInUnsettledStep() ? executor : new Continuing(future, SetUp.callback(), executor);
+  /** Sets a listener up, which Guava then keeps in an entry of a list, or runs at once. */
+  public static void beginAdding(Noted future) {
+    IN_HAND.set(new Listening(future, isCacheInUnsettledStep() ? null : SetUp.callback()));
+  }
+
+  public static void endAdding() {
+    IN_HAND.set(null);
+  }
+
+  public static void keep(Holder entry) {
+    entry.causelineHold(IN_HAND.get());
+  }
+
+  public static void take(Holder entry) {
+    IN_HAND.set((Listening) entry.causelineHeld());
+  }
+
+  /** Enters the continuation of the listener in hand. */
+  public static @Nullable Frame beginListener() {
+    Listening listener = IN_HAND.get();
+    IN_HAND.set(null);
+    if (listener == null) {
+      return Continuation.begin(Objects.requireNonNull(QueuedRuns.unknown()));
+    }
+    return listener.setUp == null
+        ? null
+        : Continuation.begin(listener.setUp, completionOf(listener.future), null, null);
   }
 
   /** Notes that the running code is about to give an incomplete future its result. */

@@ -73,16 +73,6 @@ public final class Tasks {
     return setUp == null ? task : Firing.of(setUp, task);
   }
 
-  /** The same for one that runs its tasks one after another, inside a task of its own. */
-  public static Runnable wrapInSequence(Object executor, Runnable task) {
-    return Firing.asGuest(setUp(task), task, PeriodicRuns.of(executor));
-  }
-
-  /** The same for one that may run a task at once, or inside another. */
-  public static Runnable wrapAsGuest(Runnable task) {
-    return Firing.asGuest(setUp(task), task, null);
-  }
-
   /** Notes that a task is given to a thread pool. */
   public static void give(Object pool, Object task) {
     SetUp setUp = setUp(task);
@@ -253,7 +243,7 @@ public final class Tasks {
     }
   }
 
-  private static @Nullable SetUp setUp(Object task) {
+  static @Nullable SetUp setUp(Object task) {
     boolean mayHavePast = !Frames.isThreadIdle() && isApplications(task);
     return orUnknown(mayHavePast ? SetUp.unlessPastless(BuiltIn.TASK) : null, task);
   }

@@ -1,0 +1,64 @@
+package io.causeline.agent.weave;
+
+import io.causeline.agent.trace.Framework;
+import io.causeline.recorder.Privileged;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The class files that one loader has of an {@link Artifact}. They are all tried before the first
+ * is changed, since half of an artifact's hooks can harm the application.
+ */
+final class Release {
+  private final ClassLoader loader;
+  private final Map<String, Boolean> found = new HashMap<>();
+
+  Release(@Nullable ClassLoader loader) {
+    this.loader = Objects.requireNonNullElseGet(loader, ClassLoader::getPlatformClassLoader);
+  }
+
+  /** Owns up to each class that is gone or cannot be woven, until one makes the rest useless. */
+  boolean fits(Artifact artifact, Collection<Target> targets) {
+    return Privileged.get(
+        () ->
+            targets.stream()
+                .filter(target -> target.artifact == artifact && target.isChanged())
+                .allMatch(this::fits));
+  }
+
+  private boolean fits(Target target) {
+    String name = Artifact.asHooksName(target.name);
+    String root = target.name.substring(0, target.name.length() - name.length());
+    if (!root.isEmpty() && !has(root, "actor.ActorSystem")) {
+      return true;
+    } else if (!has(root, name)) {
+      return !Signs.isNeeded(name, sign -> has(root, sign))
+          || target.missWhole("this release has no class " + target.name);
+    } else if (target.artifact == Artifact.JDK) {
+      return true;
+    }
+    try (InputStream file = loader.getResourceAsStream(fileOf(root, name))) {
+      return file == null
+          || target.weave(loader, file.readAllBytes(), false, sign -> has(root, sign)).fits();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean has(String root, String name) {
+    return found.computeIfAbsent(fileOf(root, name), file -> loader.getResource(file) != null);
+  }
+
+  private static String fileOf(String root, String name) {
+    if (name.equals(Signs.SCALA_3)) {
+      return root.replace('.', '/') + "actor/ActorSystem.tasty";
+    }
+    return (Framework.isOutside(name) ? name : root + name).replace('.', '/') + ".class";
+  }
+}

@@ -1,0 +1,73 @@
+package io.causeline.agent.weave;
+
+import io.causeline.agent.trace.Carrier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What is done to one class. */
+final class Target {
+  /** With dots, and with the framework's root package. */
+  final String name;
+
+  final Artifact artifact;
+  final List<Site> sites = new ArrayList<>();
+  final List<Graft> grafts = new ArrayList<>();
+
+  /**
+   * A try at weaving a class.
+   *
+   * @param woven null if it has failed
+   * @param fits false if a hook or a field is missing that its artifact cannot do without
+   */
+  record Attempt(byte @Nullable [] woven, boolean fits) {}
+
+  Target(String name) {
+    this.name = name;
+    artifact = Artifact.of(name);
+  }
+
+  /** A class may also be listed only as a sign, whose loading has its artifact checked. */
+  boolean isChanged() {
+    return !sites.isEmpty() || !grafts.isEmpty();
+  }
+
+  /**
+   * Owns up to whatever is missing.
+   *
+   * @param isLoaded whether it is too late for fields
+   * @param has whether the class of a {@link Hook#neededWith} is there
+   */
+  Attempt weave(@Nullable ClassLoader loader, byte[] bytes, boolean isLoaded, Predicate<String> has) {
+    try {
+      // Where the loader hides the agent, the rewritten class would fail to link.
+      if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {
+        throw new LinkageError("its class loader has another copy of the agent");
+      }
+      ClassWeaver weaver = new ClassWeaver(bytes, isLoaded ? List.of() : grafts, sites);
+      byte[] woven = weaver.weave();
+      boolean fits = true;
+      for (Map.Entry<Site, Set<String>> hooked : weaver.hooked.entrySet()) {
+        Site site = hooked.getKey();
+        for (String missing : site.missing(name, hooked.getValue(), has)) {
+          fits &= artifact.miss(site, name + " has no method " + missing);
+        }
+      }
+      return new Attempt(woven, fits);
+    } catch (Throwable failure) {
+      return new Attempt(null, missWhole(name + " could not be hooked: " + failure));
+    }
+  }
+
+  /** As {@link Artifact#miss}, for all that the class was to get. */
+  boolean missWhole(String reason) {
+    boolean fits = !sites.isEmpty() || artifact.miss(null, reason);
+    for (Site site : sites) {
+      fits &= artifact.miss(site, reason);
+    }
+    return fits;
+  }
+}
