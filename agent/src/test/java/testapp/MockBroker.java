@@ -36,12 +36,13 @@ import org.apache.kafka.common.record.MutableRecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** Speaks enough of Kafka's protocol for the real client. Each topic has one partition. */
-final class MockBroker {
+public final class MockBroker {
   private static final short LAST_FETCH_BY_NAME = 12;
 
   private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -54,12 +55,12 @@ final class MockBroker {
   private final Map<String, Integer> deletions = new HashMap<>();
   private long producers;
 
-  MockBroker(String clusterId) throws IOException {
+  public MockBroker(String clusterId) throws IOException {
     this.clusterId = clusterId;
     serveNext();
   }
 
-  String address() {
+  public String address() {
     return self.host() + ":" + self.port();
   }
 
@@ -100,9 +101,16 @@ final class MockBroker {
       var out = new DataOutputStream(socket.getOutputStream());
       while (true) {
         ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+        if (bytes.getShort(0) == ApiKeys.API_VERSIONS.id) {
+          // A later client asks in a later version, but reads the same answer.
+          bytes.putShort(2, (short) Math.min(bytes.getShort(2), ApiKeys.API_VERSIONS.latestVersion()));
+        }
         RequestHeader header = RequestHeader.parse(bytes);
         short version = header.apiVersion();
-        var request = AbstractRequest.parseRequest(header.apiKey(), version, bytes).request;
+        var request =
+            header.apiKey() == ApiKeys.API_VERSIONS
+                ? new ApiVersionsRequest.Builder().build(version)
+                : AbstractRequest.parseRequest(header.apiKey(), version, bytes).request;
         var answer = answer(request);
         if (request.data() instanceof ProduceRequestData produced && produced.acks() == 0) {
           continue;

@@ -9,8 +9,12 @@ import scala.util.Try
 final class GuavaScenes(shared: Shared) {
   import shared._
 
-  private val direct = MoreExecutors.directExecutor()
+  private val direct: Executor = try MoreExecutors.directExecutor() catch { case _: NoSuchMethodError => _.run() }
   private val heard = new Marks(shared)
+
+  /** A scene that needs a later release than this one is left out. */
+  private def playSince(mark: String, name: String)(script: => Unit): Unit =
+    if (Try(Class.forName(s"com.google.common.util.concurrent.$mark")).isSuccess) play(name)(script)
 
   private def pending() = SettableFuture.create[String]()
   private def markAnd(act: => Any): Note = step { val note = mark(); act; note }
@@ -40,12 +44,12 @@ final class GuavaScenes(shared: Shared) {
         listensTo(future, executor)(future.set(""))
       }
     }
-    play("guava-transform") {
+    playSince("AsyncCallable", "guava-transform") {
       val future = pending()
       val trimmed = step(Futures.transform[String, String](future, _.trim, direct))
       Claims.before(markAnd(future.set("")), step { trimmed.get(); mark() })
     }
-    play("guava-transformAsync") {
+    playSince("AsyncCallable", "guava-transformAsync") {
       val (outer, inner) = (pending(), pending())
       val both = step(Futures.transformAsync[String, String](outer, _ => inner, direct))
       val completions = List(outer, inner).map(future => markAnd(future.set("")))
@@ -59,7 +63,7 @@ final class GuavaScenes(shared: Shared) {
       val after = step { all.get(); mark() }
       completions.foreach(Claims.before(_, after))
     }
-    play("guava-whenAllComplete") {
+    playSince("ExecutionSequencer", "guava-whenAllComplete") {
       val (early, cancelled, late) = (pending(), pending(), pending())
       val task = ListenableFutureTask.create[String](() => "")
       val ends = List(markAnd(early.set("")), markAnd(cancelled.cancel(false)), markAnd(task.run()))
@@ -77,7 +81,7 @@ final class GuavaScenes(shared: Shared) {
       step(JdkFutureAdapters.listenInPoolThread(future).addListener(() => heard.add(), direct))
       Claims.before(completed, heard.next())
     }
-    play("guava-sequentialExecutor") {
+    playSince("SequentialExecutor", "guava-sequentialExecutor") {
       val serial = MoreExecutors.newSequentialExecutor(Executors.newSingleThreadExecutor())
       val (busy, future) = (new CountDownLatch(1), pending())
       val wake = request(serial.execute(() => busy.await()))
@@ -89,11 +93,11 @@ final class GuavaScenes(shared: Shared) {
       List(listened, roots).foreach(Claims.doesNotCause(wake, _))
       Claims.precedes(listened, roots)
     }
-    play("guava-sequentialInline") {
+    playSince("SequentialExecutor", "guava-sequentialInline") {
       val after = step { MoreExecutors.newSequentialExecutor(direct).execute(() => heard.add()); mark() }
       Claims.before(heard.next(), after)
     }
-    play("guava-sequencer") {
+    playSince("ExecutionSequencer", "guava-sequencer") {
       val (sequencer, gate) = (ExecutionSequencer.create(), pending())
       step(sequencer.submitAsync[String](() => gate, direct))
       val requests = List.fill(3)(request(sequencer.submit[Unit](() => heard.add(), direct)))

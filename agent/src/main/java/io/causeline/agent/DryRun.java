@@ -178,6 +178,9 @@ public final class DryRun {
         describe("kafka-clients " + version, Library.KAFKA);
       }
     }
+    if (has("com.google.common.util.concurrent.AbstractFuture")) {
+      describe("Guava", Library.GUAVA);
+    }
     if (has("io.grpc.internal.ClientCallImpl")) {
       describe("grpc-java", Library.GRPC);
     }

@@ -67,8 +67,7 @@ final class App implements AutoCloseable {
 
   App(List<String> jvmOptions, String classPath, String main, String... arguments)
       throws IOException {
-    String jdk = System.getProperty("jdk", System.getProperty("java.home"));
-    List<String> command = new ArrayList<>(List.of(Path.of(jdk, "bin", "java").toString()));
+    List<String> command = new ArrayList<>(List.of(java()));
     command.addAll(List.of("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     command.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=off");
     command.add(lane(Integer.getInteger("lane-percent", 100)));
@@ -81,6 +80,11 @@ final class App implements AutoCloseable {
     reader =
         new Thread(() -> process.inputReader(StandardCharsets.UTF_8).lines().forEach(lines::add));
     reader.start();
+  }
+
+  static String java() {
+    String jdk = System.getProperty("jdk", System.getProperty("java.home"));
+    return Path.of(jdk, "bin", "java").toString();
   }
 
   static Result run(List<String> jvmOptions, String main, String... arguments) throws Exception {
@@ -117,14 +121,21 @@ final class App implements AutoCloseable {
 
   /** The test application and a framework: the build's own if {@code folder} is null. */
   static String classPath(@Nullable String folder) throws IOException {
-    List<String> entries = new ArrayList<>();
     if (folder == null) {
-      BUILD_JARS.stream().filter(jar -> !jar.contains("opentelemetry")).forEach(entries::add);
-    } else {
-      try (Stream<Path> jars = Files.list(Path.of(folder))) {
-        jars.forEach(jar -> entries.add(jar.toString()));
-      }
+      return classPathWith(buildJars());
     }
+    try (Stream<Path> jars = Files.list(Path.of(folder))) {
+      return classPathWith(jars.map(Path::toString).toList());
+    }
+  }
+
+  static List<String> buildJars() {
+    return BUILD_JARS.stream().filter(jar -> !jar.contains("opentelemetry")).toList();
+  }
+
+  /** The test application and these jars. */
+  static String classPathWith(List<String> jars) throws IOException {
+    List<String> entries = new ArrayList<>(jars);
     if (entries.stream().anyMatch(jar -> jar.contains("akka-actor_"))) {
       entries.add(rebrandedClasses().toString());
     }

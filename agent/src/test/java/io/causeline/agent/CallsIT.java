@@ -51,15 +51,7 @@ class CallsIT {
       assertThat(result.errors()).doesNotContain("causeline");
       assertThat(records.losses()).isEmpty();
       assertThat(records.withUnknownPast()).isEmpty();
-      for (Entry entry : records.all()) {
-        byId.put(entry.id(), entry);
-        if (entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT) {
-          sends.put(Records.idOf(entry), entry);
-        } else if (markOf(entry) == Mark.ANSWERED) {
-          answeredAt.put(entry.cause(), entry.clock());
-        }
-      }
-      exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
+      index(records);
       assertThat(records.all().stream().map(entry -> entry.fields().get("place")).distinct())
           .isSubsetOf(null, "127.0.0.1", "localhost");
       Map<String, List<String[]>> byScenario =
@@ -87,6 +79,26 @@ class CallsIT {
                   DynamicTest.dynamicTest(
                       claims.getKey(), () -> claims.getValue().forEach(this::check)));
     }
+  }
+
+  void checkAll(Records records, App.Result result) {
+    index(records);
+    assertThat(result.output())
+        .filteredOn(line -> line.startsWith("CLAIM\t"))
+        .isNotEmpty()
+        .allSatisfy(line -> check(line.split("\t")));
+  }
+
+  private void index(Records records) {
+      for (Entry entry : records.all()) {
+        byId.put(entry.id(), entry);
+        if (entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT) {
+          sends.put(Records.idOf(entry), entry);
+        } else if (markOf(entry) == Mark.ANSWERED) {
+          answeredAt.put(entry.cause(), entry.clock());
+        }
+      }
+      exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
   }
 
   private void check(String[] claim) {

@@ -180,7 +180,7 @@ class KafkaIT {
     return run.marked(Mark.PLACED).stream().filter(it -> writes.contains(it.cause())).toList();
   }
 
-  private static List<String> writesBefore(Positions run, String step) {
+  static List<String> writesBefore(Positions run, String step) {
     return run.before(step).stream()
         .filter(entry -> entry.kind() == RecordKind.STEP)
         .map(entry -> String.valueOf(entry.fields().get("id")))

@@ -68,6 +68,14 @@ class OrderIT {
     }
   }
 
+  void checkAll(Records records, App.Result result) {
+    index(records);
+    assertThat(result.output())
+        .filteredOn(line -> line.startsWith("CLAIM\t"))
+        .isNotEmpty()
+        .allSatisfy(line -> check(line.split("\t")));
+  }
+
   private void index(Records records) {
     records.all().forEach(entry -> byId.put(entry.id(), entry));
     records.all().stream()

@@ -3,6 +3,7 @@ package io.causeline.agent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -29,6 +30,26 @@ final class Patches {
   /** The same for a field. */
   static void renameField(Path folder, String type, String field) throws IOException {
     write(folder, type, new SimpleRemapper(Opcodes.ASM9, type + "." + field, "renamed"));
+  }
+
+  /** Writes a copy of a Scala class and those inside it, for a library that has not been shaded. */
+  static Path unshade(Path folder, String type, String prefix) throws IOException {
+    Remapper names =
+        new Remapper(Opcodes.ASM9) {
+          @Override
+          public String map(String name) {
+            return name.replace(prefix, "");
+          }
+        };
+    try (Stream<Path> files = Files.list(App.TEST_CLASSES.resolve(type).getParent())) {
+      for (Path file : files.toList()) {
+        String name = App.TEST_CLASSES.relativize(file).toString();
+        if (name.startsWith(type)) {
+          write(folder, name.replace(".class", ""), names);
+        }
+      }
+    }
+    return folder;
   }
 
   private static void write(Path folder, String type, Remapper names) throws IOException {

@@ -41,7 +41,7 @@ public final class GuavaHooks {
 
   private GuavaHooks() {}
 
-  @Hook(in = FUTURE, method = Hook.CONSTRUCTOR)
+  @Hook(in = {FUTURE, LISTENERS}, method = Hook.CONSTRUCTOR)
   public static final class MakeListenable {
     @OnMethodExit
     public static void exit(@This Object future) {

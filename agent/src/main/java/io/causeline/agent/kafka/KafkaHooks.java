@@ -18,7 +18,6 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
-import java.util.Iterator;
 import java.util.List;
 import java.util.RandomAccess;
 import java.util.concurrent.ExecutionException;
@@ -292,19 +291,21 @@ public final class KafkaHooks {
     }
   }
 
-  @Hook(in = RECORD + "s$ConcatenatedIterable", method = "iterator", optional = true)
+  /** The base of the iterator over a poll's records. */
+  @Hook(in = {UTILITIES + "AbstractIterator", UTILITIES + "internals.AbstractIterator"}, method = "next")
   public static final class Iterate {
-    @OnMethodExit(replacesResult = true)
-    public static Iterator<?> exit(@Return Iterator<?> records) {
-      return new Handed.OneByOne(records);
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object record) {
+      Element.handOver(record);
     }
   }
 
-  @Hook(in = RECORD + "s", method = "records", arity = 1, first = "TopicPartition")
+  /** The application gets the JDK's own view, which shows nobody the list behind it. */
+  @Hook(in = RECORD + "s", method = "records", arity = 1, first = "TopicPartition", at = "unmodifiableList")
   public static final class ListPartition {
-    @OnMethodExit(replacesResult = true)
-    public static List<?> exit(@Return List<?> records) {
-      return records instanceof RandomAccess ? new Handed.ByIndex(records) : records;
+    @OnMethodEnter(replacesArgument = 0)
+    public static List<?> enter(@Argument(0) List<?> records) {
+      return records instanceof RandomAccess ? new HandedRecords(records) : records;
     }
   }
 

@@ -126,7 +126,8 @@ final class Signs {
               entry(FETCHING + "CompletedFetch", PRODUCER + " !" + FETCHING + "Fetcher$CompletedFetch"),
               entry(FETCHING + "Fetcher$CompletedFetch", NEVER),
               entry(KAFKA_UTILS + "AppInfoParser", PRODUCER + " !" + KAFKA_UTILS + "internals.AppInfoParser"),
-              entry(KAFKA_UTILS + "internals.AppInfoParser", NEVER),
+              entry(KAFKA_UTILS + "AbstractIterator", PRODUCER + " !" + KAFKA_UTILS + "internals.AbstractIterator"),
+              entry(KAFKA_UTILS + "internals.", NEVER),
               // Play, and AsyncHttpClient
               entry("play.core.", "play.core.server.NettyServer"),
               entry("org.playframework.netty.", "org.playframework.netty.http.HttpStreamsHandler"),
