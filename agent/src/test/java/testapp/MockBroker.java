@@ -103,7 +103,8 @@ public final class MockBroker {
         ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(in.readInt()));
         if (bytes.getShort(0) == ApiKeys.API_VERSIONS.id) {
           // A later client asks in a later version, but reads the same answer.
-          bytes.putShort(2, (short) Math.min(bytes.getShort(2), ApiKeys.API_VERSIONS.latestVersion()));
+          bytes.putShort(
+              2, (short) Math.min(bytes.getShort(2), ApiKeys.API_VERSIONS.latestVersion()));
         }
         RequestHeader header = RequestHeader.parse(bytes);
         short version = header.apiVersion();

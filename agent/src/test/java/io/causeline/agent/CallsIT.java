@@ -90,15 +90,15 @@ class CallsIT {
   }
 
   private void index(Records records) {
-      for (Entry entry : records.all()) {
-        byId.put(entry.id(), entry);
-        if (entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT) {
-          sends.put(Records.idOf(entry), entry);
-        } else if (markOf(entry) == Mark.ANSWERED) {
-          answeredAt.put(entry.cause(), entry.clock());
-        }
+    for (Entry entry : records.all()) {
+      byId.put(entry.id(), entry);
+      if (entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT) {
+        sends.put(Records.idOf(entry), entry);
+      } else if (markOf(entry) == Mark.ANSWERED) {
+        answeredAt.put(entry.cause(), entry.clock());
       }
-      exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
+    }
+    exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
   }
 
   private void check(String[] claim) {

@@ -83,7 +83,13 @@ class ReleasesIT {
 
   private static void check(Release release, String classPath) throws Exception {
     Process check =
-        new ProcessBuilder(App.java(), DRY_RUN, "-XX:TieredStopAtLevel=1", "-cp", classPath, DryRun.class.getName())
+        new ProcessBuilder(
+                App.java(),
+                DRY_RUN,
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                classPath,
+                DryRun.class.getName())
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     String said = new String(check.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -131,8 +137,12 @@ class ReleasesIT {
   }
 
   private static void assertSame(List<String> watched, List<String> plain) {
-    assertThat(watched.stream().filter(line -> !plain.contains(line))).as("only with the agent").isEmpty();
-    assertThat(plain.stream().filter(line -> !watched.contains(line))).as("only with none").isEmpty();
+    assertThat(watched.stream().filter(line -> !plain.contains(line)))
+        .as("only with the agent")
+        .isEmpty();
+    assertThat(plain.stream().filter(line -> !watched.contains(line)))
+        .as("only with none")
+        .isEmpty();
     assertThat(watched).isNotEmpty().isEqualTo(plain);
   }
 

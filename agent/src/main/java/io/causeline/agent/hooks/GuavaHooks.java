@@ -41,7 +41,9 @@ public final class GuavaHooks {
 
   private GuavaHooks() {}
 
-  @Hook(in = {FUTURE, LISTENERS}, method = Hook.CONSTRUCTOR)
+  @Hook(
+      in = {FUTURE, LISTENERS},
+      method = Hook.CONSTRUCTOR)
   public static final class MakeListenable {
     @OnMethodExit
     public static void exit(@This Object future) {
@@ -196,7 +198,10 @@ public final class GuavaHooks {
   }
 
   /** A Guava without this method gives every part a listener. */
-  @Hook(in = GUAVA + "AggregateFuture", method = "processCompleted", neededWith = GUAVA + "AggregateFuture$ReleaseResourcesReason")
+  @Hook(
+      in = GUAVA + "AggregateFuture",
+      method = "processCompleted",
+      neededWith = GUAVA + "AggregateFuture$ReleaseResourcesReason")
   public static final class HaveAllParts {
     @OnMethodEnter
     public static void enter(

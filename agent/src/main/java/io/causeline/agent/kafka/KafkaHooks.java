@@ -292,7 +292,9 @@ public final class KafkaHooks {
   }
 
   /** The base of the iterator over a poll's records. */
-  @Hook(in = {UTILITIES + "AbstractIterator", UTILITIES + "internals.AbstractIterator"}, method = "next")
+  @Hook(
+      in = {UTILITIES + "AbstractIterator", UTILITIES + "internals.AbstractIterator"},
+      method = "next")
   public static final class Iterate {
     @OnMethodExit
     public static void exit(@Return @Nullable Object record) {
@@ -301,7 +303,12 @@ public final class KafkaHooks {
   }
 
   /** The application gets the JDK's own view, which shows nobody the list behind it. */
-  @Hook(in = RECORD + "s", method = "records", arity = 1, first = "TopicPartition", at = "unmodifiableList")
+  @Hook(
+      in = RECORD + "s",
+      method = "records",
+      arity = 1,
+      first = "TopicPartition",
+      at = "unmodifiableList")
   public static final class ListPartition {
     @OnMethodEnter(replacesArgument = 0)
     public static List<?> enter(@Argument(0) List<?> records) {

@@ -80,7 +80,9 @@ final class Signs {
               entry("testkit.", "testkit.TestKit"),
               // What only some of the framework's releases have
               entry("actor.typed.internal.pubsub.", "actor.typed.pubsub.Topic"),
-              entry("persistence.query.typed.", "persistence.query.typed.scaladsl.EventsBySliceQuery"),
+              entry(
+                  "persistence.query.typed.",
+                  "persistence.query.typed.scaladsl.EventsBySliceQuery"),
               entry("persistence.typed.state.", "persistence.typed.state.RecoveryCompleted"),
               entry("stream.MapAsyncPartitioned", "stream.MapAsyncPartitioned"),
               entry("stream.impl.BoundedSourceQueueStage", "stream.BoundedSourceQueue"),
@@ -88,7 +90,9 @@ final class Signs {
               entry("http.impl.engine.http2.", "http.impl.engine.http2.Http2Blueprint"),
               // What is named after the root package, or by the compiler
               entry(FSM + "akka$", NEVER),
-              entry(FSM + "org$", "actor.FSM !" + FSM + "akka$actor$FSM" + UNHANDLED + " !" + SCALA_3),
+              entry(
+                  FSM + "org$",
+                  "actor.FSM !" + FSM + "akka$actor$FSM" + UNHANDLED + " !" + SCALA_3),
               entry(STORED_FSM + "akka$", NEVER),
               entry(
                   STORED_FSM + "org$",
@@ -117,22 +121,31 @@ final class Signs {
               entry("io.grpc.stub.BlockingClientCall", "io.grpc.stub.BlockingClientCall"),
               // Kafka
               entry("org.apache.kafka.", PRODUCER),
-              entry(PRODUCER + "$AppendCallbacks", PRODUCER + " !" + PRODUCER + "$InterceptorCallback"),
+              entry(
+                  PRODUCER + "$AppendCallbacks",
+                  PRODUCER + " !" + PRODUCER + "$InterceptorCallback"),
               entry(PRODUCER + "$InterceptorCallback", NEVER),
               entry(CONSUMER + "KafkaShareConsumer", CONSUMER + "ShareConsumer"),
               entry(FETCHING + "Share", CONSUMER + "ShareConsumer"),
               entry(FETCHING + "AbstractFetch", NEVER),
               entry(FETCHING + "FetchCollector", FETCHING + "FetchBuffer"),
-              entry(FETCHING + "CompletedFetch", PRODUCER + " !" + FETCHING + "Fetcher$CompletedFetch"),
+              entry(
+                  FETCHING + "CompletedFetch",
+                  PRODUCER + " !" + FETCHING + "Fetcher$CompletedFetch"),
               entry(FETCHING + "Fetcher$CompletedFetch", NEVER),
-              entry(KAFKA_UTILS + "AppInfoParser", PRODUCER + " !" + KAFKA_UTILS + "internals.AppInfoParser"),
-              entry(KAFKA_UTILS + "AbstractIterator", PRODUCER + " !" + KAFKA_UTILS + "internals.AbstractIterator"),
+              entry(
+                  KAFKA_UTILS + "AppInfoParser",
+                  PRODUCER + " !" + KAFKA_UTILS + "internals.AppInfoParser"),
+              entry(
+                  KAFKA_UTILS + "AbstractIterator",
+                  PRODUCER + " !" + KAFKA_UTILS + "internals.AbstractIterator"),
               entry(KAFKA_UTILS + "internals.", NEVER),
               // Play, and AsyncHttpClient
               entry("play.core.", "play.core.server.NettyServer"),
               entry("org.playframework.netty.", "org.playframework.netty.http.HttpStreamsHandler"),
               entry("com.typesafe.netty.", "com.typesafe.netty.CancelledSubscriber"),
-              entry(PLAYS + "com.typesafe.netty.", PLAYS + "com.typesafe.netty.CancelledSubscriber"),
+              entry(
+                  PLAYS + "com.typesafe.netty.", PLAYS + "com.typesafe.netty.CancelledSubscriber"),
               entry(CLIENT, CLIENT + "AsyncHttpClient"),
               entry(CLIENT + "netty.handler.Streamed", STREAMED),
               entry(CLIENT + "netty.request.body.NettyReactive", STREAMED),

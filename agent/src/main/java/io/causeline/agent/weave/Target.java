@@ -41,7 +41,8 @@ final class Target {
    * @param isLoaded whether it is too late for fields
    * @param has whether the class of a {@link Hook#neededWith} is there
    */
-  Attempt weave(@Nullable ClassLoader loader, byte[] bytes, boolean isLoaded, Predicate<String> has) {
+  Attempt weave(
+      @Nullable ClassLoader loader, byte[] bytes, boolean isLoaded, Predicate<String> has) {
     try {
       // Where the loader hides the agent, the rewritten class would fail to link.
       if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {

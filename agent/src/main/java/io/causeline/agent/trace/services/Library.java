@@ -4,8 +4,8 @@ import io.causeline.agent.trace.Node;
 import java.util.regex.Pattern;
 
 /**
- * A library that carries order between services or threads. Its hooks rest on private code that the start-up
- * probe cannot run, so its version is checked, and so is that they fire when it is used.
+ * A library that carries order between services or threads. Its hooks rest on private code that the
+ * start-up probe cannot run, so its version is checked, and so is that they fire when it is used.
  */
 @SuppressWarnings("ImmutableEnumChecker") // There is one state for each library and JVM.
 public enum Library {

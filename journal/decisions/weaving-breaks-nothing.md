@@ -1,0 +1,33 @@
+# Weaving breaks nothing: a library is woven whole or not at all
+
+**The problem.** The agent judged each class as it loaded. So it could not see that a hooked class was gone, and a release that lacked one method got all its other hooks.
+Some hooks work in pairs, where one wraps an element and the other unwraps it, so half of them is worse than none.
+
+**The design.** When a loader defines the first class of an `Artifact`, `Release` reads all of that artifact's hooked classes from the loader and weaves them on trial.
+If one is gone or cannot be woven, none is changed, and the node is a gap with that reason. `agent-check` prints the same reason.
+
+A class may be absent for three good reasons: its jar is not there, the release lacks the feature, or it has another name there. `Signs` tells these apart by other classes, mostly public ones.
+
+| Option | Why not |
+|---|---|
+| Ranges of versions | Guava, Play and a shaded jar state none that can be relied on, and a range says nothing of the next release |
+| A nested class must exist if its outer one does | It misses `AggregateFutureState`, which began this |
+| Notice only in tests | The user's release is the one that matters |
+| A gap only for the library's own futures | An unwoven library shows nothing, so nothing says which verdicts it touches |
+
+**A trap.** The JVM shows a transformer no class that is first loaded inside a transformer, and a loader may load classes to find a file. So after each trial the weaver looks through the loaded classes for one that it has not seen.
+That check fired at its first run, for an older fault: weaving a test kit loaded `LinkedBlockingDeque` unhooked.
+
+## The test
+
+`agent/releases` takes each line of `agent/src/test/releases.txt`. It asks `agent-check`, links every hooked class with the agent and with none, and plays the library's scenes both ways.
+The output must be the same, and on a release that fits, every claim of the scenes must hold in the records. With the agent of 0.7.0, each of the four releases that were tried fails: Guava 14.0.1, 20.0 and 33.8.0, and `kafka-clients` 4.0.1.
+
+| It found | Fix |
+|---|---|
+| The hooks on `com.typesafe.netty` were never woven: the name was taken for one below the framework's root package. So the chunks of a streamed response of AsyncHttpClient 2, or of Play 3.0.2's client, were no entrances | The list of outside packages |
+| 18 serializable classes had another `serialVersionUID` with the agent, Scala's completed futures among them | Each class that gains a method keeps its number |
+| A poll's records came in the agent's own iterator and list | See below |
+| Akka 2.6.0 lacks a hooked class | It is a gap, as it was for two missing methods, and now unwoven |
+
+Pekko 1.0.0's sharding and 1.3.0's remoting could not be fetched. Play's server is only linked here; `lab/finds` runs it.
