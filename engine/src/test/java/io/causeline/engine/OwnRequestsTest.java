@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMinutes;
 import static io.causeline.engine.Services.PROOF;
 import static io.causeline.engine.Services.polls;
 import static io.causeline.engine.Services.record;
@@ -15,8 +16,6 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Transport;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -174,18 +173,58 @@ class OwnRequestsTest {
     assertVerdicts("???");
   }
 
-  @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void theCallbacksOfAnOldThreadThatHasReadNothingOrderNothing() throws RuleException {
-    begin(false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCallbacksOfAnOldThreadThatHasReadNothingOrderNothing(boolean caller) throws RuleException {
+    begin(caller);
+    Strand main = grownOld(scene.east.thread("main"));
     request();
-    Strand main = scene.east.thread("main");
-    for (int i = 0; i < 100; i++) {
-      main.sends("work");
-      scene.pass(ofMillis(500));
-    }
     callback(main).joins(mapped(main, ack())).sends(new Release(7));
     assertVerdicts("VVV");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoThoseOfATimerWhoseSetUpIsNoLongerKept(boolean caller) throws RuleException {
+    begin(caller);
+    Sent timer = scene.east.thread("main").sends(BuiltIn.TIMER);
+    scene.pass(ofMinutes(20));
+    request();
+    Strand run = scene.east.task(timer).overruns();
+    callback(run).joins(mapped(run, ack())).sends(new Release(7));
+    assertVerdicts("VVV");
+  }
+
+  /** A busy actor orders the events, so a search with no {@code through} cannot say no. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldThreadThatHasReadIsNoDoubtIfItNeverHeardOfTheEvent(boolean caller) throws RuleException {
+    begin(caller);
+    Strand main = grownOld(request());
+    Sent heard = scene.east.start("Log", 1).receives(ack()).sends("logged");
+    Sent go = callback(main).sends("go");
+    scene.east.start("Dock", 1).receives(heard).receives(go).sends(new Release(7));
+    assertVerdicts("VVV");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCallbacksOfALongRequestAreNeverReported(boolean caller) throws RuleException {
+    begin(caller);
+    Strand request = request();
+    Sent early = request.sends(BuiltIn.TASK);
+    grownOld(request);
+    Sent result = scene.east.task(early).joins(ack()).sends(BuiltIn.COMPLETION);
+    callback(request).joins(result).sends(new Release(7));
+    assertVerdicts("???");
+  }
+
+  private Strand grownOld(Strand thread) {
+    for (int i = 0; i < 100; i++) {
+      thread.sends("work");
+      scene.pass(ofMillis(500));
+    }
+    return thread;
   }
 
   private void begin(boolean caller) throws RuleException {

@@ -91,7 +91,11 @@ final class Scene {
   private record InTransit(long arrivesAt, Runnable delivery) {}
 
   /** A message on its way, with its stamp. */
-  record Sent(Object message, long id, long bits) {}
+  record Sent(Object message, long id, long bits, boolean followsNoRead) {
+    Sent(Object message, long id, long bits) {
+      this(message, id, bits, false);
+    }
+  }
 
   Scene(String rules) throws RuleException {
     this(new EngineConfig(256 << 20), rules);
@@ -489,7 +493,7 @@ final class Scene {
     Strand task(Sent given) {
       Strand strand = new Strand(agent.recorder());
       now++;
-      strand.recorder.strand(strand.own, null, BuiltIn.TASK, given.id(), given.bits());
+      strand.recorder.strand(strand.own, null, given.followsNoRead(), BuiltIn.TASK, given.id(), given.bits());
       return strand;
     }
 
@@ -573,7 +577,7 @@ final class Scene {
     Sent sends(Object message) {
       now++;
       recorder.send(own, message);
-      return new Sent(message, own.stampId(), own.stampBits());
+      return new Sent(message, own.stampId(), own.stampBits(), own.followsNoRead());
     }
 
     /** Reads the result of a future that it made. */

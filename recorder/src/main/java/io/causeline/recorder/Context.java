@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.AppliedPlan;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.Payload;
 import java.util.Arrays;
@@ -52,6 +53,12 @@ public final class Context {
   /** Whether the thread is running a continuation. */
   public boolean onStrand() {
     return current().actor != null && current().onStrand;
+  }
+
+  /** Whether what is set up from here on is known to belong to no thread's request. */
+  public boolean followsNoRead() {
+    ActorState actor = current().actor;
+    return actor != null && (actor.type != AppliedPlan.THREAD || ThreadState.followsNoRead(actor));
   }
 
   /** Whether the thread runs a method that a rule names, to read a field. */

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import static java.util.Objects.requireNonNull;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
@@ -43,15 +44,20 @@ public final class CrossingRecorder {
 
   /** The same for a read that came with this stamp. */
   public void read(Context context, Read read, boolean traced, long id, long bits) {
-    Activity activity = recorder.entered(context);
+    Activity activity = reader(context);
     recordWriter.take(context, activity, RecordKind.JOIN, new Taken(read, traced), id, bits);
     leaveStamp(context, activity);
   }
 
   /** Puts what follows after the write of an element that this node has read before. No cause. */
   public void readAgain(Context context, Read read) {
+    recordWriter.take(context, reader(context), RecordKind.WAIT, new Taken(read, true), Stamp.NONE, 0);
+  }
+
+  private Activity reader(Context context) {
     Activity activity = recorder.entered(context);
-    recordWriter.take(context, activity, RecordKind.WAIT, new Taken(read, true), Stamp.NONE, 0);
+    activity.actor = ThreadState.afterRead(requireNonNull(activity.actor));
+    return activity;
   }
 
   /** Records that something has come in that may bring order from outside, by no crossing. */

@@ -34,7 +34,7 @@ public final class Recorder implements AutoCloseable {
   private final Lifecycle lifecycle;
 
   /** A cache by name of the stand-in actors of roots, dead letters and ownerless strands. */
-  private final AtomicReferenceArray<@Nullable ActorState> threads =
+  private final AtomicReferenceArray<@Nullable ThreadState> threads =
       new AtomicReferenceArray<>(512);
 
   private final ActorState framework =
@@ -152,7 +152,7 @@ public final class Recorder implements AutoCloseable {
   public boolean watchesReply(@Nullable ActorState owner, Object reply) {
     Recording current = recordWriter.recording();
     return current != null
-        && current.appliedPlan().readerOf(actorOfStrand(owner)).wouldWatchReceive(reply);
+        && current.appliedPlan().readerOf(actorOfStrand(owner, false)).wouldWatchReceive(reply);
   }
 
   /** False if no rule names anybody's receive of this message. */
@@ -341,19 +341,27 @@ public final class Recorder implements AutoCloseable {
    */
   public void strand(
       Context context, @Nullable ActorState owner, BuiltIn setUp, long id, long bits) {
-    Activity activity = enterStrand(context, actorOfStrand(owner));
+    strand(context, owner, false, setUp, id, bits);
+  }
+
+  /**
+   * The same, with what {@link Context#followsNoRead} said where it was set up.
+   */
+  public void strand(
+      Context context, @Nullable ActorState owner, boolean followsNoRead, BuiltIn setUp, long id, long bits) {
+    Activity activity = enterStrand(context, actorOfStrand(owner, followsNoRead));
     recordWriter.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
   }
 
-  private ActorState actorOfStrand(@Nullable ActorState owner) {
-    return giverOf(owner) != null
-        ? requireNonNull(owner)
-        : thread(Thread.currentThread().getName());
+  private ActorState actorOfStrand(@Nullable ActorState owner, boolean followsNoRead) {
+    ActorState actor =
+        giverOf(owner) != null ? requireNonNull(owner) : unreadThread(Thread.currentThread().getName());
+    return followsNoRead ? actor : ThreadState.afterRead(actor);
   }
 
   /** Enters a new strand of a thread's own. Its sends are roots, in order with its waits. */
   public void thread(Context context, String name) {
-    enterThread(context, thread(name));
+    enterThread(context, unreadThread(name));
   }
 
   private static void enterThread(Context context, ActorState thread) {
@@ -384,9 +392,8 @@ public final class Recorder implements AutoCloseable {
    */
   public void overrun(Context context, String thread) {
     send(context, BuiltIn.LONG_TASK);
-    ActorState standIn = new ActorState(null, thread, AppliedPlan.THREAD, () -> "");
-    standIn.setParent(giverOf(context.actor()));
-    enterThread(context, standIn);
+    ThreadState standIn = ThreadState.of(thread, giverOf(context.actor()));
+    enterThread(context, context.followsNoRead() ? standIn : ThreadState.afterRead(standIn));
     recordWriter.record(
         context,
         context.current(),
@@ -603,10 +610,14 @@ public final class Recorder implements AutoCloseable {
   }
 
   ActorState thread(String name) {
+    return ThreadState.afterRead(unreadThread(name));
+  }
+
+  private ThreadState unreadThread(String name) {
     int slot = name.hashCode() & (threads.length() - 1);
-    ActorState known = threads.get(slot);
+    ThreadState known = threads.get(slot);
     if (known == null || !known.id.equals(name)) {
-      known = new ActorState(null, name, AppliedPlan.THREAD, () -> "");
+      known = ThreadState.of(name, null);
       threads.set(slot, known);
     }
     return known;

@@ -14,6 +14,8 @@ import java.util.List;
  * @param home for entities and persistent actors, as {@link Homes} has it; otherwise 0
  * @param provisional true if the actor's set-up has yet to show its class. {@code kinds} then has
  *     all that it may turn out to be, and each record gets a {@link RecordKind#CONFIRMED} later
+ * @param followsNoRead for a thread: no crossing was read on this strand so far, nor on the
+ *     threads' strands that set it up. False where the agent cannot say so
  */
 public record Role(
     String kind,
@@ -24,11 +26,13 @@ public record Role(
     long idScheme,
     boolean idComparable,
     int home,
-    boolean provisional) {
+    boolean provisional,
+    boolean followsNoRead) {
 
   private static final int ID_COMPARABLE = 1;
   private static final int HAS_HOME = 2;
   private static final int PROVISIONAL = 4;
+  private static final int FOLLOWS_NO_READ = 8;
 
   /** For actors whose class is known. */
   public Role(
@@ -40,7 +44,7 @@ public record Role(
       long idScheme,
       boolean idComparable,
       int home) {
-    this(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false);
+    this(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false);
   }
 
   /** For actors that have no home. */
@@ -63,7 +67,13 @@ public record Role(
   /** The role of those among these actors whose id was not sent. */
   public Role withoutId() {
     return new Role(
-        kind, kinds, className, nature, planVersion, idScheme, false, home, provisional);
+        kind, kinds, className, nature, planVersion, idScheme, false, home, provisional, followsNoRead);
+  }
+
+  /** The role of those among a thread's records that are known to {@linkplain #followsNoRead follow no read}. */
+  public Role beforeAnyRead() {
+    return new Role(
+        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, true);
   }
 
   public Role at(int otherHome) {
@@ -76,13 +86,13 @@ public record Role(
         idScheme,
         idComparable,
         otherHome,
-        provisional);
+        provisional, followsNoRead);
   }
 
   /** The provisional role of those among these actors that may yet get any of these kinds. */
   public Role mayBecome(List<String> possible) {
     return new Role(
-        kind, possible, className, nature, planVersion, idScheme, idComparable, home, true);
+        kind, possible, className, nature, planVersion, idScheme, idComparable, home, true, followsNoRead);
   }
 
   /** This role with the class and kinds that an outcome gives it. Identity never changes. */
@@ -134,7 +144,8 @@ public record Role(
     out.int8(
         (idComparable ? ID_COMPARABLE : 0)
             | (home != 0 ? HAS_HOME : 0)
-            | (provisional ? PROVISIONAL : 0));
+            | (provisional ? PROVISIONAL : 0)
+ | (followsNoRead ? FOLLOWS_NO_READ : 0));
     if (home != 0) {
       out.varint(home);
     }
@@ -161,6 +172,7 @@ public record Role(
         idScheme,
         (flags & ID_COMPARABLE) != 0,
         home,
-        (flags & PROVISIONAL) != 0);
+        (flags & PROVISIONAL) != 0,
+ (flags & FOLLOWS_NO_READ) != 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a thread's record comes from: back along its strand, then along the strand that set that
- * one up, and so on while they are threads'. Ids fall along it. It is fetched as far as it is used,
+ * one up, and so on while they are threads' and may follow a read. Ids fall along it. It is fetched as far as it is used,
  * so its methods throw while they wait.
  */
 final class Lineage {
@@ -71,13 +72,17 @@ final class Lineage {
 
   /** Whether it was given up on a thread on which the other has run too. */
   boolean isCutOnThreadOf(Lineage other) {
-    return endsBy(End.TOO_LONG)
-        && other.records.stream().anyMatch(it -> it.actor == records.get(records.size() - 1).actor);
+    if (!endsBy(End.TOO_LONG)) {
+      return false;
+    }
+    // A thread's `actor` differs from batch to batch.
+    long thread = ThreadKeys.ofThread(records.get(records.size() - 1));
+    return other.records.stream().anyMatch(it -> ThreadKeys.ofThread(it) == thread);
   }
 
   private void goBack() {
     Vertex record = graph.find(next, Walk.OWN, 0);
-    if (record == null || !Passage.isThreads(record)) {
+    if (record == null || !Passage.isThreads(record) || record.type.role.followsNoRead()) {
       end = record == null && next != Stamp.NONE ? End.LOST : End.ORIGIN;
       return;
     }

@@ -27,6 +27,8 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
     /** Threads, as far as they prove to be of {@link OwnRequests}. */
     OWN_REQUESTS,
     THREADS,
+    /** Every thread, even with no crossing. Only its "no" is of use. */
+    ANY_THREAD,
     /** Streams too, but only along an element's causes. */
     THREADS_AND_ELEMENTS
   }

@@ -76,9 +76,15 @@ final class ThroughCrossings {
       Through through,
       Function<@Nullable Through, Order> search) {
     Order byActors = search.apply(through);
-    return byActors.answer() != Answer.YES && OwnRequests.mayBeRefused(graph, from, to)
-        ? search.apply(through.passing(Through.Also.OWN_REQUESTS))
-        : byActors;
+    if (byActors.answer() == Answer.YES || !OwnRequests.mayBeRefused(graph, from, to)) {
+      return byActors;
+    }
+    Order byRequests = search.apply(through.passing(Through.Also.OWN_REQUESTS));
+    // It does not matter whose request a thread serves, if no thread leads to the first event.
+    return byRequests.answer() == Answer.UNKNOWN
+            && search.apply(through.passing(Through.Also.ANY_THREAD)).answer() == Answer.NO
+        ? Order.NO
+        : byRequests;
   }
 
   /** Whether a path goes along a stream that the clause does not name, and takes no crossing. */

@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.ThreadState;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
@@ -196,7 +197,9 @@ public final class AppliedPlan {
     boolean maybeSecret = withheld || mayTurnOutHashed(actor) || isUnderHashed(actor);
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? kindsOfGiver(actor) : kindsByGlob(actor);
-    RoleKey key = new RoleKey(actor.entityType, type, nature, byGlob, maybeSecret, kindOpen, home);
+    boolean unread = ThreadState.followsNoRead(actor);
+    Class<?> keyed = unread ? ThreadState.class : type;
+    RoleKey key = new RoleKey(actor.entityType, keyed, nature, byGlob, maybeSecret, kindOpen, home);
     Map<RoleKey, RoleReader> known = rolesByClass.get(type);
     Map<RoleKey, RoleReader> roles =
         known != null ? known : rolesByClass.put(type, new ConcurrentHashMap<>());
@@ -204,7 +207,7 @@ public final class AppliedPlan {
     if (reader == null) {
       RoleReader made =
           type == THREAD
-              ? new RoleReader(this, threadRole(byGlob), IdForm.CLEAR, false)
+              ? new RoleReader(this, threadRole(byGlob, unread), IdForm.CLEAR, false)
               : newReader(key);
       readers.add(made);
       RoleReader earlier = roles.putIfAbsent(key, made);
@@ -255,10 +258,11 @@ public final class AppliedPlan {
   }
 
   /** A thread's name is never hashed, but the positions that it reads in a journal are. */
-  private Role threadRole(List<String> giversKinds) {
+  private Role threadRole(List<String> giversKinds, boolean followsNoRead) {
     boolean own = giversKinds.isEmpty();
     int version = own ? Role.THREAD.planVersion() : plan.version();
-    return new Role("", giversKinds, "", Role.Nature.THREAD, version, idScheme, own);
+    Role role = new Role("", giversKinds, "", Role.Nature.THREAD, version, idScheme, own);
+    return followsNoRead ? role.beforeAnyRead() : role;
   }
 
   private List<String> kindsByGlob(ActorState actor) {

@@ -399,10 +399,10 @@ public final class Continuation {
     Context context = frame.context;
     SetUp from = setUp();
     if (from.hasPast()) {
-      recorder.strand(context, from.owner, from.kind, from.record, from.tick);
+      recorder.strand(context, from.owner, from.followsNoRead, from.kind, from.record, from.tick);
     } else {
       recorder.root(context, from.thread, from.kind);
-      recorder.strand(context, from.owner, from.kind, context.stampId(), context.stampBits());
+      recorder.strand(context, from.owner, true, from.kind, context.stampId(), context.stampBits());
     }
     if (zipped == null) {
       join(inputs);

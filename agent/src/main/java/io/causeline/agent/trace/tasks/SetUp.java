@@ -24,6 +24,9 @@ public final class SetUp extends OwnCarrier {
   public final BuiltIn kind;
   public final @Nullable ActorState owner;
 
+  /** See {@link io.causeline.recorder.Context#followsNoRead}. */
+  final boolean followsNoRead;
+
   /** The thread to name, if the send has no past. */
   public final String thread;
 
@@ -58,6 +61,10 @@ public final class SetUp extends OwnCarrier {
     plain = Stamps.isPlainSend(record, tick);
     turn = frame.continuation.bare ? frame.continuation.setUp().turn : frame.turn();
     owner = frame.owner();
+    followsNoRead =
+        frame.continuation.bare
+            ? frame.continuation.setUp().followsNoRead
+            : !hasPast() || (frame.isRecorded() && frame.context.followsNoRead());
     thread = Stamps.hasNoPast(record, tick) ? Thread.currentThread().getName() : "";
   }
 
@@ -72,6 +79,7 @@ public final class SetUp extends OwnCarrier {
     this.kind = kind;
     this.turn = turn;
     this.owner = owner;
+    followsNoRead = true;
     causelineCarry(record, tick, kind);
     extras = timerMessage == null ? null : new Extras(null, timerMessage, null, false);
     plain = Stamps.isPlainSend(record, tick);
