@@ -138,6 +138,11 @@ final class Scene {
     return new Sent(crossing, in.stampId(), in.stampBits());
   }
 
+  /** A send whose past is unknown, and grows no more from now on. */
+  Sent unknownNow(Object message) {
+    return new Sent(message, east.agent.recorder().unknownNow(), 0);
+  }
+
   /** A handshake comes before the first message between two nodes. */
   private void associate(Recorder receiver, Sent sent) {
     if (Stamp.isRecord(sent.id()) && Stamp.node(sent.id()) != receiver.nodeId()) {

@@ -23,6 +23,9 @@ public final class Activity {
 
   public long clock;
 
+  /** While a record is written whose cause is old and on another node, that one's clock; or 0. */
+  long dateOfCause;
+
   /** The registration that the records and the clock belong to. */
   int generation;
 

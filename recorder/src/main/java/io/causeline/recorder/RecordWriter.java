@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Notice;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.fields.SendFinder;
@@ -39,6 +40,9 @@ public final class RecordWriter {
 
   private static final long ROOT_FRESH_MICROS = 1_000;
 
+  /** A past from a time when nothing was recorded. {@link #dated} gives it its true date. */
+  private static final long UNRECORDED = Stamp.unknownAsOf(0, 0);
+
   public final Losses losses = new Losses();
   public final Standstill exit = new Standstill();
   final Ties ties = new Ties(Memory.onHeap(Segment.LOSSES));
@@ -53,6 +57,12 @@ public final class RecordWriter {
   private volatile @Nullable Recording recording;
 
   private volatile @Nullable Registration registration;
+
+  /**
+   * Since then it has recorded without a break, as one node. No unknown past has an earlier date,
+   * since an earlier clock may be another cluster's.
+   */
+  private volatile long recordsSince = Long.MAX_VALUE;
 
   volatile Runnable afterRegistering = () -> {};
 
@@ -77,8 +87,47 @@ public final class RecordWriter {
     afterRegistering.run();
   }
 
-  public void use(@Nullable Recording recording) {
-    this.recording = recording;
+  public void use(@Nullable Recording next) {
+    Recording before = recording;
+    if (before == null || next == null || before.registration().generation() != next.registration().generation()) {
+      recordsSince = Long.MAX_VALUE;
+    }
+    recording = next;
+    // The clock is read last, since until now a thread could leave an event unrecorded.
+    if (next != null && recordsSince == Long.MAX_VALUE) {
+      recordsSince = Math.max(next.registration().clock().now(), next.registration().trustedFrom());
+    }
+  }
+
+  long unknownNow() {
+    Recording current = recording;
+    return current == null
+        ? UNRECORDED
+        : Stamp.unknownAsOf(current.registration().node(), current.registration().clock().now());
+  }
+
+  /** An unknown past with a date, as it may leave this JVM. */
+  long dated(long unknown) {
+    Registration node = registration;
+    long since = recordsSince;
+    if (node == null || since == Long.MAX_VALUE) {
+      return Stamp.UNKNOWN;
+    }
+    return Stamp.dateOf(unknown) > since ? unknown : Stamp.unknownAsOf(node.node(), since);
+  }
+
+  /** What a stamp says for one of an activity's records, which may have been lost. */
+  private long inStamp(Activity activity, long record) {
+    if (record != Stamp.UNKNOWN) {
+      return record;
+    }
+    Registration node = registration;
+    return node == null ? UNRECORDED : Stamp.unknownAsOf(node.node(), activity.clock);
+  }
+
+  /** Leaves the stamp of the activity's latest send, or with none of its latest record. */
+  void leaveStamp(Context context, Activity activity) {
+    context.leaveStamp(inStamp(activity, activity.latest), Stamp.tick(activity.clock, activity.sends));
   }
 
   /** Records an event that becomes the activity's head. */
@@ -117,11 +166,12 @@ public final class RecordWriter {
     follow(node, activity, actor);
     long believed = cause;
     long sentAt = Stamp.clock(bits);
-    if (!isBelieved(node, cause, sentAt, activity.clock)) {
-      believed = cause == Stamp.NONE ? Stamp.NONE : Stamp.UNKNOWN;
-    } else {
+    if (isBelieved(node, cause, sentAt, activity.clock)) {
       activity.clock = Math.max(activity.clock, sentAt);
+    } else if (Stamp.isRecord(cause)) {
+      believed = sentAt < node.trustedFrom() ? UNRECORDED : Stamp.UNKNOWN;
     }
+    believed = Stamp.isDated(believed) ? dated(believed) : believed;
     RoleReader role = current.appliedPlan().readerOf(actor);
     Reading reading =
         kind == RecordKind.STEP && message != null
@@ -131,6 +181,7 @@ public final class RecordWriter {
       reading = located(node, reading, (Throwable) message);
     }
     int index = Stamp.index(bits);
+    activity.dateOfCause = Stamp.isRecord(believed) && isOldElsewhere(node, cause, sentAt) ? sentAt : 0;
     if (hold == null) {
       write(node, context, activity, actor, kind, reading, message, believed, index);
     } else {
@@ -190,7 +241,7 @@ public final class RecordWriter {
   public void send(Context context, Activity activity, ActorState actor, Object message) {
     Recording current = recordingOrMiss();
     if (current == null) {
-      context.leaveStamp(Stamp.UNKNOWN, Stamp.tick(activity.clock, 0));
+      context.leaveStamp(UNRECORDED, Stamp.tick(activity.clock, 0));
       return;
     }
     Registration node = current.registration();
@@ -208,7 +259,7 @@ public final class RecordWriter {
     } else {
       activity.sends++;
     }
-    context.leaveStamp(activity.latest, Stamp.tick(activity.clock, activity.sends));
+    leaveStamp(context, activity);
   }
 
   @DontInline
@@ -375,7 +426,7 @@ public final class RecordWriter {
   @DontInline
   private void resume(Context context, Activity activity) {
     long bits = Stamp.tick(activity.head == Stamp.UNKNOWN ? 0 : activity.clock, Stamp.OWN);
-    record(context, activity, RecordKind.ASIDE, null, activity.head, bits);
+    record(context, activity, RecordKind.ASIDE, null, inStamp(activity, activity.head), bits);
   }
 
   /** Looks again after raising the flag, so the sender either sees the flag or gets the record. */
@@ -421,6 +472,16 @@ public final class RecordWriter {
   static boolean isBelieved(Registration node, long cause, long sentAt, long clock) {
     boolean foreign = Stamp.node(cause) != node.node();
     return sentAt >= node.trustedFrom() && !(foreign && sentAt > clock && isFarAhead(node, sentAt));
+  }
+
+  /**
+   * Whether the batch must say when this cause was made. Otherwise a timer or a kept future would
+   * make a node that has ended seem to run on.
+   */
+  @ForceInline
+  static boolean isOldElsewhere(Registration node, long cause, long sentAt) {
+    return Stamp.node(cause) != node.node()
+        && sentAt + Notice.OldCauses.AGE_MICROS < node.clock().notEarlierThan();
   }
 
   /** Reads the clock only for a stamp that is well beyond what the sender last saw. */
@@ -517,11 +578,14 @@ public final class RecordWriter {
     Payload payload = context.payload();
     payload.inUse = true;
     payload.holding = holding;
+    long dateOfCause = activity.dateOfCause;
+    activity.dateOfCause = 0;
     try {
       reading.pack(actor, message, payload);
     } finally {
       payload.inUse = false;
     }
+    payload.endWithDate(dateOfCause);
     long seq =
         node.ring().write(kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
     holdIfExited();

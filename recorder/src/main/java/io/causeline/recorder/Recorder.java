@@ -327,7 +327,7 @@ public final class Recorder implements AutoCloseable {
     try {
       Activity activity = enterStrand(context, thread(thread));
       recordWriter.record(context, activity, RecordKind.ROOT, message, Stamp.NONE, 0);
-      context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
+      recordWriter.leaveStamp(context, activity);
     } finally {
       payload.isOfAnotherThread = false;
       context.pop();
@@ -453,6 +453,16 @@ public final class Recorder implements AutoCloseable {
   public long now() {
     Registration registration = recordWriter.registration();
     return registration == null ? 0 : registration.clock().now();
+  }
+
+  /** A stamp's first long for an unknown past that can grow no more. */
+  public long unknownNow() {
+    return recordWriter.unknownNow();
+  }
+
+  /** A stamp's first long, as another node may get it. */
+  public long forPeer(long id) {
+    return Stamp.isDated(id) ? recordWriter.dated(id) : id;
   }
 
   /** Promises to call {@link #associated} for every peer. Without it, any node may be one. */

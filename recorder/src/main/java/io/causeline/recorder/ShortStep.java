@@ -95,7 +95,8 @@ public abstract class ShortStep {
     long sentAt = Stamp.clock(bits);
     if (actor.generation != in.generation()
         || !Stamp.isRecord(id)
-        || !RecordWriter.isBelieved(in, id, sentAt, actor.clock)) {
+        || !RecordWriter.isBelieved(in, id, sentAt, actor.clock)
+ || RecordWriter.isOldElsewhere(in, id, sentAt)) {
       return false;
     }
     use(in);

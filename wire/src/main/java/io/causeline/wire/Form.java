@@ -26,7 +26,7 @@ final class Form {
   static final int PREVIOUS_BACK = 9;
   static final int PREVIOUS_UNKNOWN = 10;
 
-  // Likewise these four.
+  // Likewise these four, but that an unknown past with a date has both of the last two.
   static final int CAUSE_IS_LAST = 11;
   static final int CAUSE_BACK = 12;
   static final int CAUSE_ELSEWHERE = 13;
@@ -42,6 +42,8 @@ final class Form {
   static final int IS_STEP = 17;
   static final int HAS_FIRST = 18;
   static final int HAS_IDENTITY = 19;
+
+  static final int DATED = 1 << CAUSE_ELSEWHERE | 1 << CAUSE_UNKNOWN;
 
   private static final int KIND_MASK = 15;
   private static final int ROLE_SHIFT = 20;
@@ -86,7 +88,7 @@ final class Form {
     boolean isNew = bit(bits, NEW_ACTOR) != 0;
     if (bits > STORED_MASK
         || Integer.bitCount(bits & 7 << PREVIOUS_IS_LAST) > 1
-        || Integer.bitCount(cause) > 1
+        || (Integer.bitCount(cause) > 1 && (cause | index) != DATED)
         || Integer.bitCount(index) > Integer.bitCount(cause & ~(1 << CAUSE_UNKNOWN))
         || (bit(bits, CAUSE_ELSEWHERE) & bit(bits, CAUSE_IS_OWN)) != 0
         || (isNew

@@ -103,6 +103,19 @@ public sealed interface Notice {
    */
   record Standstill(long from, long to, long micros) implements Notice {}
 
+  /**
+   * The batch's causes on another node, up to this record, had been made by the time {@code clock}.
+   * It is said only of causes that were {@link #AGE_MICROS} old, such as a timer's set-up or the
+   * reply in a future that is kept.
+   */
+  record OldCauses(long record, long clock) implements Notice {
+    public static final long AGE_MICROS = 5_000_000;
+
+    OldCauses and(OldCauses other) {
+      return new OldCauses(Math.max(record, other.record), Math.max(clock, other.clock));
+    }
+  }
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -143,6 +156,8 @@ public sealed interface Notice {
       out.int8(24).text(peer.name()).varint(peer.change().ordinal()).varint(peer.at());
     } else if (notice instanceof Standstill still) {
       out.int8(25).varint(still.from()).varint(still.to()).varint(still.micros());
+    } else if (notice instanceof OldCauses old) {
+      out.int8(40).varint(old.record()).varint(old.clock());
     } else if (notice instanceof OwnNames names) {
       out.int8(16).varint(names.codes().size());
       names.codes().forEach(out::int64);
@@ -164,6 +179,7 @@ public sealed interface Notice {
       case 16 -> new OwnNames(in.list(ByteReader::int64));
       case 24 -> new Peer(in.text(), in.oneOf(Peer.Change.values()), in.varint());
       case 25 -> new Standstill(in.varint(), in.varint(), in.varint());
+      case 40 -> new OldCauses(in.varint(), in.varint());
       default -> throw new WireException("unknown notice");
     };
   }

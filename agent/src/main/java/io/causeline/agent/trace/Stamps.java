@@ -17,6 +17,15 @@ public final class Stamps {
     return record == Stamp.NONE && tick == NO_PAST;
   }
 
+  /** The first long of a stamp that is kept. An unknown past gets the present as its date. */
+  public static long dated(long record, long tick) {
+    return isUndated(record, tick) ? Node.recorder().unknownNow() : record;
+  }
+
+  public static boolean isUndated(long record, long tick) {
+    return record == Stamp.UNKNOWN || (record == Stamp.NONE && tick != NO_PAST);
+  }
+
   /** Whether the send has no record of its own, and names its sender's latest. */
   public static boolean isPlainSend(long record, long tick) {
     return Stamp.isRecord(record) && Stamp.index(tick) != 0;

@@ -139,7 +139,7 @@ final class ElementPaths {
   boolean followsCause(Vertex record) {
     return restricts(record)
         ? record.cause != Stamp.NONE && record.kind() != RecordKind.WAIT
-        : record.receivesMessage() || record.cause == Stamp.UNKNOWN;
+        : record.receivesMessage() || Stamp.isUnknown(record.cause);
   }
 
   boolean followsPrevious(Vertex record) {

@@ -196,7 +196,7 @@ public final class Related {
     boolean first = record.id == event.id && !CrossingRecord.isRepeatedRead(record.type);
     if (relation.causal()
         ? first || record.kind() != RecordKind.WAIT
-        : record.receivesMessage() || record.cause == Stamp.UNKNOWN) {
+        : record.receivesMessage() || Stamp.isUnknown(record.cause)) {
       links.add(record.cause);
     }
     if (!relation.causal() || (record.type.readsResult() && !first)) {

@@ -2,7 +2,8 @@ package io.causeline.engine.pieces;
 
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.List;
 
 /**
@@ -12,7 +13,7 @@ import java.util.List;
  * @param holes the times of the nodes whose pieces are not all here
  * @param foretold the losses that bear on its time, and that a piece of another slice declares
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
- * @param endedUnheard the nodes that were ended before it by somebody's word, in a silence
+ * @param endedUnheard the nodes that were ended before it by somebody's word, in a silence, and when
  */
 public record Sealed(
     Extent extent,
@@ -20,13 +21,13 @@ public record Sealed(
     List<Announcement> holes,
     List<Announcement> foretold,
     long changes,
-    BitSet endedUnheard) {
+    Int2LongMap endedUnheard) {
   public Sealed(
       Extent extent,
       List<Piece> pieces,
       List<Announcement> holes,
       List<Announcement> foretold,
       long changes) {
-    this(extent, pieces, holes, foretold, changes, new BitSet());
+    this(extent, pieces, holes, foretold, changes, Int2LongMaps.EMPTY_MAP);
   }
 }

@@ -17,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -58,10 +57,10 @@ public final class Sealer {
     List<NodeState> missing = new ArrayList<>();
     List<BatchHeader> later = new ArrayList<>();
     List<Announcement> foretold = new ArrayList<>();
-    BitSet endedUnheard = new BitSet();
+    Int2LongOpenHashMap endedUnheard = new Int2LongOpenHashMap(0);
     for (NodeState node : situation.roster()) {
       if (wasEndedUnheard(node, slice)) {
-        endedUnheard.set(node.id());
+        endedUnheard.put(node.id(), node.since());
       }
       if (node.joinedAt() > Slices.lastMicro(slice)) {
         lastSlice = Math.min(lastSlice, Slices.of(node.joinedAt()) - 1);

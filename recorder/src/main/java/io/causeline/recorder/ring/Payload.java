@@ -58,6 +58,9 @@ public final class Payload implements Values.Packed {
   /** The flags of a record that has a {@link Hold}, for whose word its first one is kept; or 0. */
   public int holding;
 
+  /** Whether the last word is the clock of the record's cause. */
+  boolean isDated;
+
   /** Where the ring has put such a record. */
   public long position = Ring.FULL;
 
@@ -75,6 +78,15 @@ public final class Payload implements Values.Packed {
       grow();
     }
     words[at++] = word;
+  }
+
+  /** Ends the words with the clock of the record's cause, or with 0 leaves that out. */
+  public void endWithDate(long clock) {
+    isDated = clock != 0;
+    if (isDated) {
+      at = Math.max(at, Ring.INLINE_WORDS);
+      putWord(clock);
+    }
   }
 
   @DontInline

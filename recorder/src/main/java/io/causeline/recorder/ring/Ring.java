@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * compare-and-set claims room in both.
  *
  * <pre>
- * header    lap (10 bits) | overflow words (16) | reading (22) | assignment (8) | flags | kind (4)
+ * header    lap (10 bits) | overflow words (16) | dated | reading (21) | assignment (8) | flags | kind (4)
  * tick      the clock and the cause's index
  * cause
  * step      the actor's step (47) | its first seq, low part (17)
  * previous  its first seq, high part (23) | the previous record's seq plus 2; 0 unknown, 1 none
  * payload   3 words: [a hold] [the reading's definition] [an identity] the actor's id, fields
  * </pre>
+ *
+ * If the record is dated, the last word of its overflow is the clock of its cause.
  */
 public final class Ring {
   /** What {@link #write} returns when there is no room. */
@@ -57,8 +59,9 @@ public final class Ring {
   static final int DEFINES = 0x80;
   public static final int ASSIGNMENT_SHIFT = 8;
   public static final int READING_SHIFT = 16;
+  static final int DATED_SHIFT = 37;
   static final int OVERFLOW_SHIFT = 38;
-  public static final int READINGS_MAX = 1 << (OVERFLOW_SHIFT - READING_SHIFT);
+  public static final int READINGS_MAX = 1 << (DATED_SHIFT - READING_SHIFT);
   static final int LAP_SHIFT = 54;
   static final int FIRST_LOW_BITS = 17;
   static final int PREVIOUS_BITS = 41;
@@ -170,6 +173,7 @@ public final class Ring {
       long step = Math.min(stepsBefore, actor.step) + (kind == RecordKind.STEP ? 1 : 0);
       long header = fill(position, actor, step, cause, activity.latest, payload);
       header |= (reading == null ? 0 : reading.headerBits()) | kind.ordinal();
+      header |= payload.isDated ? 1L << DATED_SHIFT : 0;
       activity.clock = clock.notBefore(activity.clock);
       long tick = Stamp.tick(activity.clock, causeIndex);
       publish(position, tick, header | (activity.onStrand ? ON_STRAND : 0));

@@ -200,7 +200,7 @@ public final class RingReader {
   }
 
   public int reading() {
-    return bits(READING_SHIFT, OVERFLOW_SHIFT);
+    return bits(READING_SHIFT, Ring.DATED_SHIFT);
   }
 
   /** The record's clock and its cause's index. */
@@ -210,6 +210,11 @@ public final class RingReader {
 
   public long cause() {
     return run[at + Ring.CAUSE];
+  }
+
+  /** The clock of a cause that is old and on another node; otherwise 0. */
+  public long dateOfCause() {
+    return (header & 1L << Ring.DATED_SHIFT) == 0 ? 0 : payload.words[INLINE_WORDS + overflowOf(header) - 1];
   }
 
   public long step() {

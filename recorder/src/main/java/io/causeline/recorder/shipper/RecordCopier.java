@@ -227,7 +227,11 @@ final class RecordCopier {
       return known.planVersion;
     }
     int index = Stamp.index(tick);
-    writer.cause(possibleCause(ring.cause(), index, record), index).message(reading.shape);
+    long cause = possibleCause(ring.cause(), tick, record);
+    writer.cause(cause, index).message(reading.shape);
+    if (ring.dateOfCause() != 0 && Stamp.isRecord(cause)) {
+      writer.dateCause(cause, ring.dateOfCause());
+    }
     for (boolean hashed : reading.hashed) {
       writer.value(hashed ? known.hash.of(payload.take()) : payload);
     }
@@ -328,10 +332,11 @@ final class RecordCopier {
   }
 
   /** A stamp comes from outside, and one that cannot be right must not spoil the batch. */
-  private long possibleCause(long cause, int index, long record) {
+  private long possibleCause(long cause, long tick, long record) {
     if (!Stamp.isRecord(cause)) {
-      return cause;
+      return Stamp.isDated(cause) && Stamp.dateOf(cause) >= Stamp.clock(tick) ? Stamp.UNKNOWN : cause;
     }
+    int index = Stamp.index(tick);
     boolean possible =
         Stamp.node(cause) == node ? cause < record : Stamp.node(cause) != 0 && index != Stamp.OWN;
     return possible ? cause : Stamp.UNKNOWN;

@@ -42,7 +42,7 @@ public final class StampEntry {
 
   /** Adds the entry to a frame that ends at the buffer's position, if it fits. */
   @DontInline
-  public static void write(ByteBuffer frame, int clusterTag, int node, Carrier stamp) {
+  public static void write(ByteBuffer frame, int clusterTag, int node, long record, long tick) {
     boolean hasMetadata = hasMetadata(frame);
     int metadataBytes = hasMetadata ? frame.getInt(METADATA_AT) : 0;
     int entryAt = METADATA_AT + Integer.BYTES + metadataBytes;
@@ -65,8 +65,8 @@ public final class StampEntry {
         .putInt(entryAt, HEAD)
         .putInt(entryAt + 4, FORMAT << NODE_BITS | node)
         .putInt(entryAt + 8, clusterTag)
-        .putLong(entryAt + 12, stamp.causelineRecord())
-        .putLong(entryAt + 20, stamp.causelineTick());
+        .putLong(entryAt + 12, record)
+        .putLong(entryAt + 20, tick);
   }
 
   /** Puts the frame's stamp, or else a blank one, on {@code out}. Returns the node that sent it. */

@@ -29,11 +29,16 @@ public final class Act {
     return new Act(add(record, tick, null), true);
   }
 
+  /** An act that has been done, by whom is unknown. */
+  public static Act unknownNow() {
+    return new Act(Completion.unknownNow(), true);
+  }
+
   /** What the running code is about to do. */
   public static Act now() {
     Frame frame = Frames.current().top();
     if (frame.mode == Frame.Mode.LOST) {
-      return UNKNOWN;
+      return unknownNow();
     }
     Act act = new Act(Completion.UNKNOWN, false);
     // The message in hand has led to it, even if that is then stashed.
@@ -97,6 +102,6 @@ public final class Act {
   }
 
   private static @Nullable Completion add(long record, long tick, @Nullable Completion rest) {
-    return Stamps.hasNoPast(record, tick) ? rest : new Completion(record, tick, 0, null, "", rest);
+    return Stamps.hasNoPast(record, tick) ? rest : new Completion(Stamps.dated(record, tick), tick, 0, null, "", rest);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The send that completed a future. A list of them, where a future waited for several. */
 public final class Completion {
-  /** For a future that two threads raced to complete, or whose sources cannot be told. */
+  /** For a future that two threads raced to complete, or whose sources cannot be told. It has no date, so it may stand for a send that is still to come. */
   public static final Completion UNKNOWN = new Completion(Stamp.NONE, 0, 0, null, "", null);
 
   public final long record;
@@ -30,6 +30,9 @@ public final class Completion {
 
   /** Whether no send in the list has a past. */
   public final boolean pastless;
+
+  /** Whether a send in the list has an unknown past that {@link #dated} would give a date. */
+  final boolean undated;
 
   /** How many sends the list has. */
   final int count;
@@ -51,8 +54,25 @@ public final class Completion {
     this.thread = thread;
     this.also = also;
     pastless = Stamps.hasNoPast(record, tick) && (also == null || also.pastless);
+    undated = lacksDate() || (also != null && also.undated);
     count = also == null ? 1 : also.count + 1;
     hasValue = (reply != null && !reply.isPart) || (also != null && also.hasValue);
+  }
+
+  /** For a send that has been made, and whose past is unknown. */
+  public static Completion unknownNow() {
+    return UNKNOWN.dated();
+  }
+
+  /** The same list, for sends that have all been made. Each unknown past in it has a date. */
+  Completion dated() {
+    long kept = lacksDate() ? Stamps.dated(record, tick) : record;
+    return new Completion(kept, tick, turn, reply, thread, also != null && also.undated ? also.dated() : also);
+  }
+
+  /** One with a turn stands for a send that this turn has put off. */
+  private boolean lacksDate() {
+    return turn == 0 && Stamps.isUndated(record, tick);
   }
 
   /** Sends the completion of a future from whatever the frame is doing. */
@@ -65,7 +85,7 @@ public final class Completion {
     String thread = Thread.currentThread().getName();
     if (frame.replying && frame.payload != null) {
       AskReply reply = AskReply.of(frame.payload, Stamps.hasNoPast(frame.record, frame.tick));
-      return new Completion(frame.record, frame.tick, 0, reply, thread, null);
+      return new Completion(Stamps.dated(frame.record, frame.tick), frame.tick, 0, reply, thread, null);
     }
     Completion passed = frame.continuation.passOn(result);
     if (passed != null) {
@@ -75,7 +95,7 @@ public final class Completion {
     }
     OwnCarrier sent = frame.stack.scratch;
     frame.sendBuiltIn(BuiltIn.COMPLETION, sent);
-    return new Completion(sent.record, sent.tick, frame.turn(), null, thread, null);
+    return new Completion(Stamps.dated(sent.record, sent.tick), sent.tick, frame.turn(), null, thread, null);
   }
 
   /** Both lists as one. It takes as long as {@code first} is. */

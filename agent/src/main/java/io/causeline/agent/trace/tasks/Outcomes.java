@@ -101,9 +101,16 @@ public final class Outcomes {
   /** What a complete future's note says. One that is missing means unknown. */
   static @Nullable Completion meaningOf(Object future, @Nullable Object note) {
     if (note instanceof Completion sends) {
-      return sends;
+      return sends.undated ? dateNote(future, sends) : sends;
     }
     return note != NO_PAST && needsNote(future) ? Completion.UNKNOWN : null;
+  }
+
+  /** The future may be kept and read for ever, but its past grows no more. */
+  private static Completion dateNote(Object future, Completion note) {
+    Completion dated = note.dated();
+    noted(future).causelineSwap(note, dated);
+    return dated;
   }
 
   /** Notes a future that is made of a constant. */

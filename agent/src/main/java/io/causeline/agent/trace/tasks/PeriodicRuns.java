@@ -43,7 +43,7 @@ public final class PeriodicRuns {
     if (frame.earlierRun() != null) {
       frame.followRun(null);
     } else if (frame.mode != Frame.Mode.STRAND || frame.continuation.pastUnlessOpen() == null) {
-      Completion own = frame.mode == Frame.Mode.LOST ? Completion.UNKNOWN : frame.pastSoFar();
+      Completion own = frame.mode == Frame.Mode.LOST ? Completion.unknownNow() : frame.pastSoFar();
       // A `through` passes no run that is nobody's, so the earlier runs get a way around this one.
       boolean nobodys = frame.mode != Frame.Mode.STRAND || !(frame.owner() instanceof TracedActor);
       latest =

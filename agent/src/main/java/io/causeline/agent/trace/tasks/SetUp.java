@@ -58,6 +58,7 @@ public final class SetUp extends OwnCarrier {
     this.kind = kind;
     this.extras = extras;
     frame.sendBuiltIn(kind, this);
+    record = Stamps.dated(record, tick);
     plain = Stamps.isPlainSend(record, tick);
     turn = frame.continuation.bare ? frame.continuation.setUp().turn : frame.turn();
     owner = frame.owner();

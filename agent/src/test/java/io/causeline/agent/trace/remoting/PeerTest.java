@@ -51,7 +51,7 @@ class PeerTest {
     ByteBuffer frame = ByteBuffer.allocate(100).order(ByteOrder.LITTLE_ENDIAN);
     if (!monitors.equals("no")) {
       int tag = node.recorder().clusterTag() + (monitors.equals("other") ? 2 : 0);
-      StampEntry.write(frame.position(HEADER_BYTES), tag, 2, new OwnCarrier());
+      StampEntry.write(frame.position(HEADER_BYTES), tag, 2, 0, 0);
     }
 
     node.unregister();

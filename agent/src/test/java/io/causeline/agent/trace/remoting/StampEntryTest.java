@@ -15,7 +15,7 @@ class StampEntryTest {
     ByteBuffer frame = ByteBuffer.allocate(100).order(ByteOrder.LITTLE_ENDIAN);
     OwnCarrier stamp = new OwnCarrier();
     stamp.causelineCarry(12, 34, null);
-    StampEntry.write(frame.position(HEADER_BYTES), 5, 6, stamp);
+    StampEntry.write(frame.position(HEADER_BYTES), 5, 6, stamp.record, stamp.tick);
 
     ByteBuffer copy = ByteBuffer.wrap(frame.array());
     OwnCarrier read = new OwnCarrier();

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.wire.Stamp;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.protocol.Announcement;
@@ -59,6 +60,11 @@ final class Announcements {
   private final LongArrayList unknownCauses = new LongArrayList();
   private final TieAnnouncements ties = new TieAnnouncements();
 
+  /** Of the unknown pasts that have dates: the latest, and the first record that names one. */
+  private long latestDate;
+
+  private long firstWithDate = Long.MAX_VALUE;
+
   /** A slice's holes are added before its headers. */
   void add(Announcement announcement) {
     single.add(announcement);
@@ -90,8 +96,14 @@ final class Announcements {
     return spans.computeIfAbsent(subject, unused -> new Span()).widen(clock);
   }
 
-  void unknownCause(long clock) {
-    unknownCauses.add(clock);
+  /** Takes the unknown past of a record with this clock. */
+  void unknownCause(long past, long clock) {
+    if (Stamp.isDated(past)) {
+      latestDate = Math.max(latestDate, Stamp.dateOf(past));
+      firstWithDate = Math.min(firstWithDate, clock);
+    } else {
+      unknownCauses.add(clock);
+    }
   }
 
   /** Like any node, it counts as running until it has been unheard for a while. */
@@ -191,6 +203,11 @@ final class Announcements {
               new Announcement(
                   of.kind, of.node, span.from, span.to, of.subject, of.reason, number, of.key));
         });
+    if (latestDate != 0) {
+      // A path through such a past begins by its date, and ends no earlier than its record.
+      long from = Math.min(latestDate, firstWithDate);
+      all.add(Announcement.of(Announcement.Kind.UNKNOWN_CAUSE, 0, from, latestDate));
+    }
     unknownCauses.unstableSort(null);
     boolean apart = unknownCauses.size() <= UNKNOWN_CAUSES_APART;
     for (int at = 0; at < unknownCauses.size(); at += apart ? 1 : unknownCauses.size()) {

@@ -1,5 +1,9 @@
 package io.causeline.engine.slice.link;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import io.causeline.wire.Notice;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -31,7 +35,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -244,17 +247,34 @@ public final class Linker {
     }
   }
 
-  /** A message from such a node shows that it may run on. All that led to the message is lost. */
-  private void announceEndedSenders(Records records, int piece, BitSet ended) {
-    if (ended.isEmpty()) {
+  /** A message that such a node sent after its end shows that it runs on. All that led to the message is lost. */
+  private void announceEndedSenders(Records records, int piece, Int2LongMap endedAt) {
+    if (endedAt.isEmpty()) {
       return;
     }
+    Int2ObjectMap<Notice.OldCauses> old = null;
     for (int at = records.table.starts[piece]; at < records.table.starts[piece + 1]; at++) {
       long cause = records.cause(at);
-      if (Stamp.isRecord(cause) && ended.get(Stamp.node(cause))) {
-        announcements.heardAfterItsEnd(Stamp.node(cause), records.clock(at));
+      int node = Stamp.node(cause);
+      if (Stamp.isRecord(cause) && endedAt.containsKey(node)) {
+        old = old == null ? oldCausesIn(records.table.pieces[piece]) : old;
+        Notice.OldCauses dated = old.get(node);
+        long sentBy = dated != null && cause <= dated.record() ? dated.clock() : records.clock(at);
+        if (sentBy > endedAt.get(node)) {
+          announcements.heardAfterItsEnd(node, sentBy);
+        }
       }
     }
+  }
+
+  private static Int2ObjectMap<Notice.OldCauses> oldCausesIn(Piece piece) {
+    Int2ObjectMap<Notice.OldCauses> byNode = new Int2ObjectOpenHashMap<>();
+    for (Notice notice : Objects.requireNonNullElse(piece.wholeHeader(), piece.header()).notices()) {
+      if (notice instanceof Notice.OldCauses old) {
+        byNode.put(Stamp.node(old.record()), old);
+      }
+    }
+    return byNode;
   }
 
   private void readSpecial(Records records, int position, int pieceStart) {
@@ -263,8 +283,8 @@ public final class Linker {
       indexThread(records, position, handling, pieceStart);
     }
     // An unknown previous record lies in a declared loss, which may be hours earlier.
-    if (records.cause(position) == Stamp.UNKNOWN) {
-      announcements.unknownCause(records.clock(position));
+    if (Stamp.isUnknown(records.cause(position))) {
+      announcements.unknownCause(records.cause(position), records.clock(position));
     }
     if (handling.tellsFate) {
       fates.add(fateIn(records, position));

@@ -134,7 +134,7 @@ public final class Records {
         (from.onStrand(place) ? ON_STRAND : 0)
             | (Stamp.isRecord(cause) ? HAS_CAUSE : 0)
             | (Stamp.isRecord(previous) ? HAS_PREVIOUS : 0)
-            | (cause == Stamp.UNKNOWN || previous == Stamp.UNKNOWN ? HAS_UNKNOWN : 0)
+            | (Stamp.isUnknown(cause) || previous == Stamp.UNKNOWN ? HAS_UNKNOWN : 0)
             | (!hasIndex && from.causeIndex(place) == 0 ? INDEX_IS_ZERO : 0)
             | (!hasIndex && from.causeIndex(place) == Stamp.OWN ? INDEX_IS_OWN : 0);
     return type.number | (long) type.kind.ordinal() << KIND_SHIFT | links << LINKS_SHIFT;
