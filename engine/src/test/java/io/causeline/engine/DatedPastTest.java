@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.engine.host.EngineConfig;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,12 +109,14 @@ class DatedPastTest {
   void aRecordThatIsNoLongerKeptIsEarlierThanAnyWindow() throws RuleException {
     begin("10m");
     Sent kept = scene.east.thread("main").sends(BuiltIn.TIMER);
-    scene.pass(Duration.ofHours(30));
+    scene.pass(Duration.ofHours(3));
     assertAllReported(kept, ofMinutes(5));
   }
 
   private void begin(String window) throws RuleException {
-    scene = new Scene(RULES.formatted(window));
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.archiveMicros = Duration.ofHours(1).toNanos() / 1_000;
+    scene = new Scene(config, RULES.formatted(window));
     scene.east.associatesWith(scene.west);
     scene.pass(ofSeconds(40));
   }

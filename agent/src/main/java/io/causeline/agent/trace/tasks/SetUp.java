@@ -25,7 +25,7 @@ public final class SetUp extends OwnCarrier {
   public final @Nullable ActorState owner;
 
   /** See {@link io.causeline.recorder.Context#followsNoRead}. */
-  final boolean followsNoRead;
+  public final boolean followsNoRead;
 
   /** The thread to name, if the send has no past. */
   public final String thread;
