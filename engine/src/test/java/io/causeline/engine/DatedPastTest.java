@@ -32,6 +32,7 @@ class DatedPastTest {
       """;
 
   private Scene scene;
+  private Scene.Entity dock;
 
   @Test
   void anUnknownPastTouchesNoWindowThatBeginsAfterItsDate() throws RuleException {
@@ -104,6 +105,18 @@ class DatedPastTest {
     assertThat(scene.isUnderGap("preceded", 7, released)).isTrue();
   }
 
+  @Test
+  void anOrderMayPassANodeThatRanOnAfterItsEnd() throws RuleException {
+    begin("30s");
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(6));
+    scene.west.becomes(Status.GONE);
+    scene.pass(ofSeconds(40));
+    releaseAfter(scene.west.start("Shipment", 7).receives(ack()).sends("go"));
+    scene.pass(ofSeconds(30));
+    assertThat(scene.reports()).isEmpty();
+  }
+
   /** The search goes to the archives, and the timer was set before all that they hold. */
   @Test
   void aRecordThatIsNoLongerKeptIsEarlierThanAnyWindow() throws RuleException {
@@ -118,6 +131,7 @@ class DatedPastTest {
     config.archiveMicros = Duration.ofHours(1).toNanos() / 1_000;
     scene = new Scene(config, RULES.formatted(window));
     scene.east.associatesWith(scene.west);
+    dock = scene.east.start("Dock", 1);
     scene.pass(ofSeconds(40));
   }
 
@@ -127,17 +141,17 @@ class DatedPastTest {
     releaseAfter(kept);
     scene.pass(afterAck.multipliedBy(2));
     assertThat(scene.reports())
-        .as("%s", scene.gaps())
+        .as("%s", scene.gaps().stream().map(Gap::reason).toList())
         .map(report -> report.rule())
         .containsExactlyInAnyOrder("preceded", "caused", "followed");
   }
 
-  private void ack() {
-    scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+  private Sent ack() {
+    return scene.east.start("Payment", 7).wakes().sends(new Ack(7));
   }
 
   private Instant releaseAfter(Sent kept) {
-    scene.east.start("Dock", 1).receives(kept).sends(new Release(7));
+    dock.receives(kept).sends(new Release(7));
     Instant released = scene.now();
     scene.pass(ofSeconds(15));
     return released;

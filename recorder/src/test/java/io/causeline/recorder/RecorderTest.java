@@ -208,7 +208,7 @@ public class RecorderTest {
     }
     nanos.addAndGet(5_000);
     recorder.send(context, "plain");
-    assertThat(context.stampId()).isEqualTo(UNKNOWN);
+    assertThat(context.stampId()).isEqualTo(Stamp.unknownAsOf(recorder.nodeId(), 1_000));
     assertThat(Stamp.clock(context.stampBits())).isEqualTo(1_000);
     recorder.send(context, new Release(7));
 
@@ -235,7 +235,7 @@ public class RecorderTest {
     node.use(plan(1, List.of()), true);
     receive(dock);
     recorder.send(context, "plain");
-    assertThat(context.stampId()).isEqualTo(UNKNOWN);
+    assertThat(recorder.forPeer(context.stampId())).isEqualTo(UNKNOWN);
     tickAndFlush();
     node.use(plan(1, List.of()), false);
     receive(dock);

@@ -222,7 +222,7 @@ class SenderTest {
     Entry step = cluster.transcriptOf(2).entries().get(0);
     assertThat(step.step()).isEqualTo(4);
     assertThat(step.previous()).isEqualTo(Stamp.UNKNOWN);
-    assertThat(step.cause()).isEqualTo(Stamp.UNKNOWN);
+    assertThat(step.cause()).matches(Stamp::isUnknown);
     assertThat(cluster.transcriptOf(2).notices())
         .as("a loss, but not of what was confirmed")
         .isNotEmpty()

@@ -69,10 +69,13 @@ final class ArchiveAnswerer {
    */
   void answer(Question question, @Nullable Holdings searched, Reply reply) throws IOException {
     boolean past = question.kind() == Question.Kind.PAST;
-    reply.reachedFrom = past ? 0 : archive.firstReaching(question.from());
+    // What it holds can show that a record which is not found is from before the question's time.
+    boolean tellsHoldings = !past || question.from() > 0;
+    reply.reachedFrom = tellsHoldings ? archive.firstReaching(question.from()) : 0;
     long first = Math.max(question.slices()[0], reply.reachedFrom);
-    long last = past ? Long.MAX_VALUE : question.slices()[1];
-    Map<Stored, LongArrayList> concerned = concerned(question, first, last);
+    long last = question.slices()[1];
+    Map<Stored, LongArrayList> concerned =
+        past ? concerned(question, question.slices()[0], Long.MAX_VALUE) : concerned(question, first, last);
     concerned.keySet().removeIf(slice -> !isDue(slice.head(), searched));
     reply.partial |= concerned.size() > SLICES_MAX;
     spareRecords = 0;
@@ -88,10 +91,10 @@ final class ArchiveAnswerer {
     } catch (UncheckedIOException unreadable) {
       throw unreadable.getCause();
     }
-    if (!past) {
+    if (tellsHoldings) {
       archive.addHoldings(first, last, false, reply.holdings);
     }
-    if (!past && searched != null) {
+    if (tellsHoldings && searched != null) {
       archive.addHoldings(first, last, true, reply.holdings);
     }
   }
