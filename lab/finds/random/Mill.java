@@ -2,7 +2,8 @@ import com.typesafe.config.ConfigFactory;
 import java.io.*;
 import java.time.*;
 import java.util.*;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.*;
+import java.util.concurrent.atomic.*;
 import org.apache.pekko.actor.*;
 import org.apache.pekko.cluster.*;
 import org.apache.pekko.cluster.sharding.*;
@@ -31,11 +32,13 @@ public class Mill {
 
   static final AtomicLong ids = new AtomicLong();
   static final String[] KINDS = {"A", "B", "C"};
-  static final Map<String, ActorRef> regions = new java.util.concurrent.ConcurrentHashMap<>();
+  static final Map<String, ActorRef> regions = new ConcurrentHashMap<>();
+  static final Map<String, Long> roots = new ConcurrentHashMap<>();
+  static final AtomicReference<M> due = new AtomicReference<>();
+  static final Queue<long[]> open = new ConcurrentLinkedQueue<>();
   static FileOutputStream out;
   static String[] hosts;
   static String port;
-  static volatile boolean generating = true;
 
   static void log(String what, String actor, long life, M m, long cause) {
     Instant now = Instant.now();
@@ -127,6 +130,19 @@ public class Mill {
     }
   }
 
+  static void begin(M begin, String source) {
+    if (begin != null) {
+      sendFromOutside(begin, source);
+      open.add(new long[] {begin.k, System.nanoTime() + 20_000_000_000L});
+    }
+  }
+
+  static void sendFromOutside(M m, String source) {
+    long root = roots.computeIfAbsent(source, unused -> ids.incrementAndGet());
+    log("send", "root/" + root, root, m, 0);
+    regions.get("A").tell(m, ActorRef.noSender());
+  }
+
   public static void main(String[] args) throws Exception {
     long run = Long.parseLong(args[0]);
     ids.set(run * 100_000_000);
@@ -194,20 +210,19 @@ pekko.cluster {
     }
     System.out.println("up " + run);
     var dice = new SplittableRandom(run + Long.getLong("seed", 0) * 1000);
-    var open = new ArrayDeque<long[]>();
-    long root = ids.incrementAndGet();
-    File quiet = new File(new File(args[5]).getParent(), "quiet");
+    File folder = new File(args[5]).getParentFile();
+    Elders.start(
+        system,
+        Arrays.stream(hosts).map(h -> "pekko://mill@" + h + ":" + port + "/user/office").toList(),
+        () -> !new File(folder, "healing").exists(),
+        source -> begin(due.getAndSet(null), source));
     for (long k = run * 100_000; ; k++) {
-      if (!quiet.exists()) {
-        M begin = fill(new Begin(), k, 6 + dice.nextInt(10), dice.nextLong());
-        log("send", "root/" + root, root, begin, 0);
-        regions.get("A").tell(begin, ActorRef.noSender());
-        open.add(new long[] {k, System.nanoTime() + 20_000_000_000L});
+      if (!new File(folder, "quiet").exists()) {
+        // This thread begins the flows that no elder has taken in time.
+        begin(due.getAndSet(fill(new Begin(), k, 6 + dice.nextInt(10), dice.nextLong())), "main");
       }
       while (!open.isEmpty() && open.peek()[1] < System.nanoTime()) {
-        M end = fill(new End(), open.poll()[0], 0, 0);
-        log("send", "root/" + root, root, end, 0);
-        regions.get("A").tell(end, ActorRef.noSender());
+        sendFromOutside(fill(new End(), open.poll()[0], 0, 0), "main");
       }
       Thread.sleep(1 + dice.nextInt(2000 / Integer.parseInt(args[6])));
     }

@@ -5,6 +5,9 @@ Usage: mill-faults.py SEED FOLDER [SECONDS]. The logs and the clients' record re
 MONITORS, APPS and RULES list the kinds of fault to draw from. Only if they are named there are
 "three" and "all" monitors killed at once, or "extra" clauses added.
 RATE is each JVM's flows a second.
+
+The load then goes on until the logs have dropped the time of the faults. From a minute after the
+last fault, every violation must be a report, and no time may be under a gap. RELEASE=0.7.0 runs that release.
 """
 
 import collections, gc, os, pickle, random, re, shutil, signal, subprocess, sys, threading, time
@@ -13,6 +16,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 HERE = Path(__file__).resolve().parent
 import oracle, record
+from harness.builds import build_release
 from harness.setups import programs
 from record import Recorder
 from harness.processes import send_signal
@@ -27,6 +31,9 @@ APP = kinds(
     "kill kill-both kill-agent term pause pause-agent pause-both cut-monitors cut-some cut-peers cut-all",
 )
 EDIT = kinds("RULES", "edit edit remove rule node show")
+HEALED_AFTER = 60
+# With `--log-minutes 1`, the logs keep a batch for up to 160 s.
+RUNS_ON = 190
 gc.disable()
 libraries = programs.libraries()
 faults, killed, rough, edits = collections.Counter(), {}, [], []
@@ -36,9 +43,13 @@ with FaultyCluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) 
     out.mkdir(parents=True)
     os.environ["KEEP_LOGS"] = str(out)
     monitors, places = c.members, [5, 6, 7, 8]
+    if release := os.environ.get("RELEASE"):
+        c.program = str(build_release(release, c.work) / "causeline")
+    c.options = ["--log-minutes", 1]
     c.start(monitors)
+    sources = [HERE / "Mill.java", HERE / "Elders.java"]
     subprocess.run(
-        ["javac", "-nowarn", "-cp", libraries, "-d", c.work / "classes", HERE / "Mill.java"],
+        ["javac", "-nowarn", "-cp", libraries, "-d", c.work / "classes", *sources],
         check=True,
     )
     c.await_ready()
@@ -311,8 +322,10 @@ with FaultyCluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) 
     for thread in threads:
         thread.start()
     exits = []
-    while any(thread.is_alive() for thread in threads):
-        time.sleep(0.05)
+
+    def start_what_has_exited():
+        """Returns whether anything had."""
+        before = len(killed) + len(exits)
         for i in places:
             if apps[i].poll() is not None:
                 killed[runs[i]] = time.time()
@@ -322,12 +335,26 @@ with FaultyCluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) 
             if process.poll() not in (None, -9):
                 exits.append((i, process.returncode))
                 c.start([i])
+        return len(killed) + len(exits) > before
+
+    while any(thread.is_alive() for thread in threads):
+        time.sleep(0.05)
+        start_what_has_exited()
     say("the faults are over")
     time.sleep(8)
     for i in undeclared:
         declare_gone(i)
+    last_fault = time.time()
+    (out / "healing").touch()
+    while time.time() < last_fault + RUNS_ON:
+        time.sleep(0.5)
+        # The application's cluster may still down a member.
+        if start_what_has_exited():
+            last_fault = time.time()
     (out / "quiet").touch()
+    healed = (last_fault + HEALED_AFTER, time.time())
     time.sleep(24)
+    open_gaps = [it["gap"] for it in c.feed(0, "gaps", "&chains=false") if not it["gap"]["to"]]
     for i in places:
         apps[i].terminate()
     wait_for(lambda: all(apps[i].poll() is not None for i in places), 25, 0.2)
@@ -354,6 +381,8 @@ with FaultyCluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) 
                 "origin": BEGAN,
                 "killed": killed,
                 "rough": rough,
+                "healed": healed,
+                "open gaps": open_gaps,
                 "edits": edits,
                 "reports": reports,
                 "gaps": gaps,

@@ -411,6 +411,27 @@ def check_violations(record, truth, told, broken, figures):
     return unreported, timeline
 
 
+def check_healing(record, unreported, timeline, broken, figures):
+    """Checks that the faults have left nothing behind, in the time from a minute after the last."""
+    since, until = record["healed"]
+    figures["healed violations"] = sum(
+        counts.total() for tens, counts in timeline.items() if since <= ORIGIN + 10 * tens < until
+    )
+    found = {
+        "no violation after the faults": [] if figures["healed violations"] else [since - ORIGIN],
+        "not reported after the faults": [
+            case for case in unreported if since <= ORIGIN + case[2] < until
+        ],
+        "a gap stays open": [gap["reason"] for gap in record["open gaps"]],
+        "a gap after the faults": [
+            (round(gap["_from"] - ORIGIN, 1), gap["rules"], gap["reason"], gap["_keys"])
+            for *_, (_, _, gap) in record["gaps"].values()
+            if gap["_from"] < until and gap["_to"] >= since and gap["cause"] != "close-call"
+        ],
+    }
+    broken.update({name: cases for name, cases in found.items() if cases})
+
+
 def check(folder):
     global ORIGIN
     record = pickle.loads(Path(folder, "record").read_bytes())
@@ -419,6 +440,7 @@ def check(folder):
     take_cluster_time(record, truth, broken)
     told = check_reports(record, truth, broken, figures)
     unreported, timeline = check_violations(record, truth, told, broken, figures)
+    check_healing(record, unreported, timeline, broken, figures)
     print(dict(figures))
     Path(folder, "unreported").write_text(
         "\n".join(map(str, sorted(unreported, key=lambda case: case[2])))
