@@ -1,9 +1,11 @@
-# loft-1: act while off never ages
+# loft-1: an act from a time when nothing was recorded never aged
 
-**Found by** the test of dialect-9's fix. **Open**, with no fix finished.
+**Found by** the test of dialect-9's fix.
 
-**How it showed.** If a breaker changes state, or a top-level actor is spawned, while its node records nothing, later steps that use that breaker or find that name taken stay unchecked.
+**How it showed.** If a breaker changed state, or a top-level actor was spawned, while its node recorded nothing, all later steps that used that breaker or found that name taken stayed unchecked.
 
-**Cause, from the code.** `Act` keeps an unknown stamp with no date, so it never leaves a window. The fix that brought this stays, since it removed false reports.
+**Cause.** `Act` kept an unknown stamp with no date, so it never left a window.
 
-**Test.** `lab/finds/run loft-1`, expected to fail.
+**Fix.** [Unknown pasts have dates](../../decisions/dated-pasts.md).
+
+**Tests.** `DatedPastTest`, and `lab/finds/run loft-1 loft-1b`.
