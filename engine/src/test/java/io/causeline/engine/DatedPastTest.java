@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.EngineConfig;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A timer or a future brings one past into step after step, long after that has stopped growing. */
+/**
+ * A timer or a future brings one past into step after step, long after that has stopped growing.
+ */
 @SuppressWarnings("NullAway.Init") // Each test begins with begin().
 class DatedPastTest {
   private static final String RULES =

@@ -1,10 +1,10 @@
 package io.causeline.engine;
 
-import static java.time.Duration.ofMinutes;
 import static io.causeline.engine.Services.PROOF;
 import static io.causeline.engine.Services.polls;
 import static io.causeline.engine.Services.record;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -175,7 +175,8 @@ class OwnRequestsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theCallbacksOfAnOldThreadThatHasReadNothingOrderNothing(boolean caller) throws RuleException {
+  void theCallbacksOfAnOldThreadThatHasReadNothingOrderNothing(boolean caller)
+      throws RuleException {
     begin(caller);
     Strand main = grownOld(scene.east.thread("main"));
     request();
@@ -198,7 +199,8 @@ class OwnRequestsTest {
   /** A busy actor orders the events, so a search with no {@code through} cannot say no. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOldThreadThatHasReadIsNoDoubtIfItNeverHeardOfTheEvent(boolean caller) throws RuleException {
+  void anOldThreadThatHasReadIsNoDoubtIfItNeverHeardOfTheEvent(boolean caller)
+      throws RuleException {
     begin(caller);
     Strand main = grownOld(request());
     Sent heard = scene.east.start("Log", 1).receives(ack()).sends("logged");

@@ -498,7 +498,8 @@ final class Scene {
     Strand task(Sent given) {
       Strand strand = new Strand(agent.recorder());
       now++;
-      strand.recorder.strand(strand.own, null, given.followsNoRead(), BuiltIn.TASK, given.id(), given.bits());
+      strand.recorder.strand(
+          strand.own, null, given.followsNoRead(), BuiltIn.TASK, given.id(), given.bits());
       return strand;
     }
 

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
+
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
@@ -51,7 +52,8 @@ public final class CrossingRecorder {
 
   /** Puts what follows after the write of an element that this node has read before. No cause. */
   public void readAgain(Context context, Read read) {
-    recordWriter.take(context, reader(context), RecordKind.WAIT, new Taken(read, true), Stamp.NONE, 0);
+    recordWriter.take(
+        context, reader(context), RecordKind.WAIT, new Taken(read, true), Stamp.NONE, 0);
   }
 
   private Activity reader(Context context) {

@@ -24,7 +24,9 @@ public final class ElementCauses {
   }
 
   public static ElementCauses of(long id, long bits) {
-    return Stamp.isRecord(id) || Stamp.isDated(id) ? new ElementCauses(new long[] {id, bits}, true) : UNKNOWN;
+    return Stamp.isRecord(id) || Stamp.isDated(id)
+        ? new ElementCauses(new long[] {id, bits}, true)
+        : UNKNOWN;
   }
 
   /** False if there may be more causes than these. */

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.Notice;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.fields.SendFinder;
@@ -19,6 +18,7 @@ import io.causeline.recorder.ring.Ties;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
@@ -89,7 +89,9 @@ public final class RecordWriter {
 
   public void use(@Nullable Recording next) {
     Recording before = recording;
-    if (before == null || next == null || before.registration().generation() != next.registration().generation()) {
+    if (before == null
+        || next == null
+        || before.registration().generation() != next.registration().generation()) {
       recordsSince = Long.MAX_VALUE;
     }
     recording = next;
@@ -127,7 +129,8 @@ public final class RecordWriter {
 
   /** Leaves the stamp of the activity's latest send, or with none of its latest record. */
   void leaveStamp(Context context, Activity activity) {
-    context.leaveStamp(inStamp(activity, activity.latest), Stamp.tick(activity.clock, activity.sends));
+    context.leaveStamp(
+        inStamp(activity, activity.latest), Stamp.tick(activity.clock, activity.sends));
   }
 
   /** Records an event that becomes the activity's head. */
@@ -181,7 +184,8 @@ public final class RecordWriter {
       reading = located(node, reading, (Throwable) message);
     }
     int index = Stamp.index(bits);
-    activity.dateOfCause = Stamp.isRecord(believed) && isOldElsewhere(node, cause, sentAt) ? sentAt : 0;
+    activity.dateOfCause =
+        Stamp.isRecord(believed) && isOldElsewhere(node, cause, sentAt) ? sentAt : 0;
     if (hold == null) {
       write(node, context, activity, actor, kind, reading, message, believed, index);
     } else {

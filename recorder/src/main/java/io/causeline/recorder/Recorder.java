@@ -344,18 +344,23 @@ public final class Recorder implements AutoCloseable {
     strand(context, owner, false, setUp, id, bits);
   }
 
-  /**
-   * The same, with what {@link Context#followsNoRead} said where it was set up.
-   */
+  /** The same, with what {@link Context#followsNoRead} said where it was set up. */
   public void strand(
-      Context context, @Nullable ActorState owner, boolean followsNoRead, BuiltIn setUp, long id, long bits) {
+      Context context,
+      @Nullable ActorState owner,
+      boolean followsNoRead,
+      BuiltIn setUp,
+      long id,
+      long bits) {
     Activity activity = enterStrand(context, actorOfStrand(owner, followsNoRead));
     recordWriter.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
   }
 
   private ActorState actorOfStrand(@Nullable ActorState owner, boolean followsNoRead) {
     ActorState actor =
-        giverOf(owner) != null ? requireNonNull(owner) : unreadThread(Thread.currentThread().getName());
+        giverOf(owner) != null
+            ? requireNonNull(owner)
+            : unreadThread(Thread.currentThread().getName());
     return followsNoRead ? actor : ThreadState.afterRead(actor);
   }
 

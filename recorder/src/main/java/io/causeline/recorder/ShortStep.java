@@ -96,7 +96,7 @@ public abstract class ShortStep {
     if (actor.generation != in.generation()
         || !Stamp.isRecord(id)
         || !RecordWriter.isBelieved(in, id, sentAt, actor.clock)
- || RecordWriter.isOldElsewhere(in, id, sentAt)) {
+        || RecordWriter.isOldElsewhere(in, id, sentAt)) {
       return false;
     }
     use(in);

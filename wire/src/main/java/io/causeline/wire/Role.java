@@ -67,13 +67,34 @@ public record Role(
   /** The role of those among these actors whose id was not sent. */
   public Role withoutId() {
     return new Role(
-        kind, kinds, className, nature, planVersion, idScheme, false, home, provisional, followsNoRead);
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        false,
+        home,
+        provisional,
+        followsNoRead);
   }
 
-  /** The role of those among a thread's records that are known to {@linkplain #followsNoRead follow no read}. */
+  /**
+   * The role of those among a thread's records that are known to {@linkplain #followsNoRead follow
+   * no read}.
+   */
   public Role beforeAnyRead() {
     return new Role(
-        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, true);
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        home,
+        provisional,
+        true);
   }
 
   public Role at(int otherHome) {
@@ -86,13 +107,23 @@ public record Role(
         idScheme,
         idComparable,
         otherHome,
-        provisional, followsNoRead);
+        provisional,
+        followsNoRead);
   }
 
   /** The provisional role of those among these actors that may yet get any of these kinds. */
   public Role mayBecome(List<String> possible) {
     return new Role(
-        kind, possible, className, nature, planVersion, idScheme, idComparable, home, true, followsNoRead);
+        kind,
+        possible,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        home,
+        true,
+        followsNoRead);
   }
 
   /** This role with the class and kinds that an outcome gives it. Identity never changes. */
@@ -145,7 +176,7 @@ public record Role(
         (idComparable ? ID_COMPARABLE : 0)
             | (home != 0 ? HAS_HOME : 0)
             | (provisional ? PROVISIONAL : 0)
- | (followsNoRead ? FOLLOWS_NO_READ : 0));
+            | (followsNoRead ? FOLLOWS_NO_READ : 0));
     if (home != 0) {
       out.varint(home);
     }
@@ -173,6 +204,6 @@ public record Role(
         (flags & ID_COMPARABLE) != 0,
         home,
         (flags & PROVISIONAL) != 0,
- (flags & FOLLOWS_NO_READ) != 0);
+        (flags & FOLLOWS_NO_READ) != 0);
   }
 }

@@ -69,7 +69,12 @@ public final class ArteryHooks {
     public static void exit(@Argument(1) Object envelope, @Argument(3) FrameBuffer buffer) {
       Recorder recorder = Node.recorder();
       if (recorder.nodeId() != StampEntry.NO_NODE && envelope instanceof Carrier stamp) {
-        StampEntry.write(buffer.byteBuffer(), recorder.clusterTag(), recorder.nodeId(), recorder.forPeer(stamp.causelineRecord()), stamp.causelineTick());
+        StampEntry.write(
+            buffer.byteBuffer(),
+            recorder.clusterTag(),
+            recorder.nodeId(),
+            recorder.forPeer(stamp.causelineRecord()),
+            stamp.causelineTick());
       }
     }
   }

@@ -1,9 +1,9 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.RecordKind;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a thread's record comes from: back along its strand, then along the strand that set that
- * one up, and so on while they are threads' and may follow a read. Ids fall along it. It is fetched as far as it is used,
- * so its methods throw while they wait.
+ * one up, and so on while they are threads' and may follow a read. Ids fall along it. It is fetched
+ * as far as it is used, so its methods throw while they wait.
  */
 final class Lineage {
   private static final int RECORDS_MAX = 4_096;

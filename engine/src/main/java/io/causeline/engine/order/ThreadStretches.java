@@ -46,7 +46,9 @@ final class ThreadStretches {
     this.to = to;
     this.through = through;
     strict =
-        through == null || through.also() == Through.Also.NOTHING || through.also() == Through.Also.ANY_THREAD
+        through == null
+                || through.also() == Through.Also.NOTHING
+                || through.also() == Through.Also.ANY_THREAD
             ? null
             : new Passage(graph, from, to, through.passing(Through.Also.NOTHING), own);
   }

@@ -13,7 +13,8 @@ import java.util.List;
  * @param holes the times of the nodes whose pieces are not all here
  * @param foretold the losses that bear on its time, and that a piece of another slice declares
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
- * @param endedUnheard the nodes that were ended before it by somebody's word, in a silence, and when
+ * @param endedUnheard the nodes that were ended before it by somebody's word, in a silence, and
+ *     when
  */
 public record Sealed(
     Extent extent,

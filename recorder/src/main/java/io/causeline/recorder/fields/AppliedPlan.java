@@ -1,11 +1,11 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.ThreadState;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.ClassNotes;
 import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.ThreadState;
 import io.causeline.recorder.fields.Namesakes.Fit;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.RecordingOrder;

@@ -214,7 +214,9 @@ public final class RingReader {
 
   /** The clock of a cause that is old and on another node; otherwise 0. */
   public long dateOfCause() {
-    return (header & 1L << Ring.DATED_SHIFT) == 0 ? 0 : payload.words[INLINE_WORDS + overflowOf(header) - 1];
+    return (header & 1L << Ring.DATED_SHIFT) == 0
+        ? 0
+        : payload.words[INLINE_WORDS + overflowOf(header) - 1];
   }
 
   public long step() {

@@ -334,7 +334,9 @@ final class RecordCopier {
   /** A stamp comes from outside, and one that cannot be right must not spoil the batch. */
   private long possibleCause(long cause, long tick, long record) {
     if (!Stamp.isRecord(cause)) {
-      return Stamp.isDated(cause) && Stamp.dateOf(cause) >= Stamp.clock(tick) ? Stamp.UNKNOWN : cause;
+      return Stamp.isDated(cause) && Stamp.dateOf(cause) >= Stamp.clock(tick)
+          ? Stamp.UNKNOWN
+          : cause;
     }
     int index = Stamp.index(tick);
     boolean possible =

@@ -102,6 +102,8 @@ public final class Act {
   }
 
   private static @Nullable Completion add(long record, long tick, @Nullable Completion rest) {
-    return Stamps.hasNoPast(record, tick) ? rest : new Completion(Stamps.dated(record, tick), tick, 0, null, "", rest);
+    return Stamps.hasNoPast(record, tick)
+        ? rest
+        : new Completion(Stamps.dated(record, tick), tick, 0, null, "", rest);
   }
 }

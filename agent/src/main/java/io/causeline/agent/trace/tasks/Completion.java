@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The send that completed a future. A list of them, where a future waited for several. */
 public final class Completion {
-  /** For a future that two threads raced to complete, or whose sources cannot be told. It has no date, so it may stand for a send that is still to come. */
+  /**
+   * For a future that two threads raced to complete, or whose sources cannot be told. It has no
+   * date, so it may stand for a send that is still to come.
+   */
   public static final Completion UNKNOWN = new Completion(Stamp.NONE, 0, 0, null, "", null);
 
   public final long record;
@@ -67,7 +70,8 @@ public final class Completion {
   /** The same list, for sends that have all been made. Each unknown past in it has a date. */
   Completion dated() {
     long kept = lacksDate() ? Stamps.dated(record, tick) : record;
-    return new Completion(kept, tick, turn, reply, thread, also != null && also.undated ? also.dated() : also);
+    return new Completion(
+        kept, tick, turn, reply, thread, also != null && also.undated ? also.dated() : also);
   }
 
   /** One with a turn stands for a send that this turn has put off. */
@@ -85,7 +89,8 @@ public final class Completion {
     String thread = Thread.currentThread().getName();
     if (frame.replying && frame.payload != null) {
       AskReply reply = AskReply.of(frame.payload, Stamps.hasNoPast(frame.record, frame.tick));
-      return new Completion(Stamps.dated(frame.record, frame.tick), frame.tick, 0, reply, thread, null);
+      return new Completion(
+          Stamps.dated(frame.record, frame.tick), frame.tick, 0, reply, thread, null);
     }
     Completion passed = frame.continuation.passOn(result);
     if (passed != null) {
@@ -95,7 +100,8 @@ public final class Completion {
     }
     OwnCarrier sent = frame.stack.scratch;
     frame.sendBuiltIn(BuiltIn.COMPLETION, sent);
-    return new Completion(Stamps.dated(sent.record, sent.tick), sent.tick, frame.turn(), null, thread, null);
+    return new Completion(
+        Stamps.dated(sent.record, sent.tick), sent.tick, frame.turn(), null, thread, null);
   }
 
   /** Both lists as one. It takes as long as {@code first} is. */

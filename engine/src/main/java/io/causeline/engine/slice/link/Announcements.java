@@ -1,12 +1,12 @@
 package io.causeline.engine.slice.link;
 
-import io.causeline.wire.Stamp;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;

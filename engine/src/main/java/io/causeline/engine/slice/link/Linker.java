@@ -1,9 +1,5 @@
 package io.causeline.engine.slice.link;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import io.causeline.wire.Notice;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -28,9 +24,13 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.LossCause;
+import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -247,7 +247,10 @@ public final class Linker {
     }
   }
 
-  /** A message that such a node sent after its end shows that it runs on. All that led to the message is lost. */
+  /**
+   * A message that such a node sent after its end shows that it runs on. All that led to the
+   * message is lost.
+   */
   private void announceEndedSenders(Records records, int piece, Int2LongMap endedAt) {
     if (endedAt.isEmpty()) {
       return;
@@ -269,7 +272,8 @@ public final class Linker {
 
   private static Int2ObjectMap<Notice.OldCauses> oldCausesIn(Piece piece) {
     Int2ObjectMap<Notice.OldCauses> byNode = new Int2ObjectOpenHashMap<>();
-    for (Notice notice : Objects.requireNonNullElse(piece.wholeHeader(), piece.header()).notices()) {
+    for (Notice notice :
+        Objects.requireNonNullElse(piece.wholeHeader(), piece.header()).notices()) {
       if (notice instanceof Notice.OldCauses old) {
         byNode.put(Stamp.node(old.record()), old);
       }

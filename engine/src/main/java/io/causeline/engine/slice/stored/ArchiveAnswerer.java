@@ -75,7 +75,9 @@ final class ArchiveAnswerer {
     long first = Math.max(question.slices()[0], reply.reachedFrom);
     long last = question.slices()[1];
     Map<Stored, LongArrayList> concerned =
-        past ? concerned(question, question.slices()[0], Long.MAX_VALUE) : concerned(question, first, last);
+        past
+            ? concerned(question, question.slices()[0], Long.MAX_VALUE)
+            : concerned(question, first, last);
     concerned.keySet().removeIf(slice -> !isDue(slice.head(), searched));
     reply.partial |= concerned.size() > SLICES_MAX;
     spareRecords = 0;
