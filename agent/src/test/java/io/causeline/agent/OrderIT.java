@@ -148,12 +148,12 @@ class OrderIT {
                   Records.idOf(send).equals(result.value("wokenByStep"))
                       || Records.idOf(send).equals(result.value("wokenByRoot")))
           .hasSize(2)
-          .allMatch(send -> requireNonNull(all.get(send.previous())).cause() == Stamp.UNKNOWN);
+          .allMatch(send -> Stamp.isUnknown(requireNonNull(all.get(send.previous())).cause()));
       assertThat(records.of(RecordKind.STEP))
           .as("the receive of a step's log line")
           .filteredOn(step -> step.actorId().equals("alerter"))
           .singleElement()
-          .matches(step -> step.cause() == Stamp.UNKNOWN);
+          .matches(step -> Stamp.isUnknown(step.cause()));
     }
   }
 
@@ -183,7 +183,7 @@ class OrderIT {
 
   private static boolean hasUnknownCause(Entry entry, Map<Long, Entry> all) {
     Entry cause = all.get(entry.cause());
-    return entry.cause() == Stamp.UNKNOWN || (cause != null && hasUnknownCause(cause, all));
+    return Stamp.isUnknown(entry.cause()) || (cause != null && hasUnknownCause(cause, all));
   }
 
   private void check(String[] claim) {

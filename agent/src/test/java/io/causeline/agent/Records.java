@@ -72,7 +72,7 @@ final class Records {
   /** The actors that have a record whose cause or predecessor is unknown. */
   List<String> withUnknownPast() {
     return byId.values().stream()
-        .filter(entry -> entry.cause() == Stamp.UNKNOWN || entry.previous() == Stamp.UNKNOWN)
+        .filter(entry -> Stamp.isUnknown(entry.cause()) || entry.previous() == Stamp.UNKNOWN)
         .map(entry -> entry.actorId() + " " + entry.kind() + " " + entry.message())
         .distinct()
         .toList();

@@ -70,7 +70,7 @@ class SideDoorsIT {
         records.all().stream()
             .filter(
                 entry ->
-                    entry.cause() == Stamp.UNKNOWN && entry.role().nature() == Role.Nature.THREAD)
+                    Stamp.isUnknown(entry.cause()) && entry.role().nature() == Role.Nature.THREAD)
             .toList();
 
     assertThat(unknown).hasSize(1);
