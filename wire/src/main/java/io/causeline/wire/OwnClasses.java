@@ -34,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnClasses {
   private static final String SUFFIX = ".class";
-  private static final String BOOT = "BOOT-INF/classes/";
+
+  /** Where an executable jar and a WAR keep the application's classes. */
+  private static final List<String> INNER_FOLDERS = List.of("BOOT-INF/classes/", "WEB-INF/classes/");
 
   /** The agent's jar can be on the class path too. */
   private static final String CAUSELINES = "io/causeline/";
@@ -331,7 +333,10 @@ public final class OwnClasses {
     for (var each = jar.entries().asIterator(); each.hasNext(); ) {
       ZipEntry entry = each.next();
       String name = entry.getName();
-      String below = name.startsWith(BOOT) ? name.substring(BOOT.length()) : name;
+      String below = name;
+      for (String folder : INNER_FOLDERS) {
+        below = name.startsWith(folder) ? name.substring(folder.length()) : below;
+      }
       if (name.endsWith(SUFFIX) && !visitor.visit(below, () -> jar.getInputStream(entry))) {
         return false;
       }

@@ -28,6 +28,7 @@ public final class ClassPath {
   private final WeakReference<@Nullable ClassLoader> loader;
   private @Nullable MessageSearch search;
   private @Nullable OwnClasses classes;
+  private boolean hasUnlistedPlace;
 
   /** The JVM's own places, and those that this loader and its parents name. */
   public ClassPath(@Nullable ClassLoader loader) {
@@ -37,8 +38,10 @@ public final class ClassPath {
         try {
           if (url.getProtocol().equals("file")) {
             places.add(Path.of(url.toURI()));
-          } else if (url.getProtocol().equals("jar") && url.getPath().endsWith(".jar!/")) {
+          } else if (url.getProtocol().equals("jar") && url.getPath().matches(".*!/(WEB-INF/classes/)?")) {
             innerJars.add(url);
+          } else {
+            hasUnlistedPlace = true;
           }
         } catch (URISyntaxException | IllegalArgumentException unescapedOrRelative) {
           places.add(Path.of(url.getPath()).toAbsolutePath());
@@ -81,6 +84,21 @@ public final class ClassPath {
         || Class.forName(Object.class.getModule(), inJdk) != null;
   }
 
+  /**
+   * A container's loader may name no places. If it has the framework, and the listing does not,
+   * then the listing lacks the application too.
+   */
+  private boolean mayLackClasses() {
+    ClassLoader used = loader.get();
+    return hasUnlistedPlace
+        || list().isCutShort()
+        || (used != null
+            && !list().mayBeFrameworks("ActorSystem")
+            && TypeNames.ROOTS.stream()
+                .map(root -> root.replace('.', '/') + "actor/ActorSystem.class")
+                .anyMatch(file -> used.getResource(file) != null));
+  }
+
   public Namesakes namesakesFor(CapturePlan plan, @Nullable SendFinder finder) {
     Set<String> names = new HashSet<>();
     for (CapturePlan.Capture capture : plan.captures()) {
@@ -90,8 +108,8 @@ public final class ClassPath {
     }
     if (!names.isEmpty()) {
       found.addAll(list().named(names));
-      if (list().isCutShort()) {
-        names.forEach(name -> found.add("(a class among too many files)." + name));
+      if (mayLackClasses()) {
+        names.forEach(name -> found.add("(a class in a place that could not be listed)." + name));
       }
     }
     if (search == null && finder != null) {

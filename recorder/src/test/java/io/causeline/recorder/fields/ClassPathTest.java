@@ -24,16 +24,53 @@ import org.junit.jupiter.api.io.TempDir;
 class ClassPathTest {
   @Test
   void aJarThatOnlyItsLoaderCanOpenIsRead(@TempDir Path folder) throws IOException {
-    Path jar = folder.resolve("protocol.jar");
-    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
-      out.putNextEntry(new ZipEntry("freight/Stowed.class"));
-      out.write("Lakka/Done;".getBytes(UTF_8));
-    }
-    URL[] inner = {URI.create("jar:" + jar.toUri() + "!/").toURL()};
+    URL[] inner = {jar(folder.resolve("protocol.jar"), "freight/Stowed.class", "Lakka/Done;")};
     try (URLClassLoader loader = new URLClassLoader(inner, null)) {
       assertThat(new ClassPath(loader).list().named(Set.of("Stowed")))
           .containsExactly("freight.Stowed");
     }
+  }
+
+  @Test
+  void aWarsClassesShowWhoseAMessageInItsLibrariesIs(@TempDir Path folder) throws IOException {
+    URL war = jar(folder.resolve("app.war"), "WEB-INF/classes/freight/Dock.class", "Lakka/Done;");
+    URL protocol = jar(folder.resolve("protocol.jar"), "freight/protocol/Done.class", "");
+    URL[] inner = {URI.create(war + "WEB-INF/classes/").toURL(), protocol};
+    try (URLClassLoader loader = new URLClassLoader(inner, null)) {
+      assertThat(new ClassPath(loader).list().named(Set.of("Done")))
+          .containsExactly("freight.protocol.Done");
+    }
+  }
+
+  private static URL jar(Path file, String entry, String content) throws IOException {
+    try (var out = new ZipOutputStream(Files.newOutputStream(file))) {
+      out.putNextEntry(new ZipEntry("WEB-INF/classes/"));
+      out.putNextEntry(new ZipEntry(entry));
+      out.write(content.getBytes(UTF_8));
+    }
+    return URI.create("jar:" + file.toUri() + "!/").toURL();
+  }
+
+  @Test
+  void aLoaderThatNamesNoPlacesMayHaveANamesake(@TempDir Path folder) throws IOException {
+    URL framework = jar(folder.resolve("akka.jar"), "akka/actor/ActorSystem.class", "");
+    try (URLClassLoader hidden = new URLClassLoader(new URL[] {framework}, null)) {
+      ClassLoader container =
+          new ClassLoader(null) {
+            @Override
+            protected URL findResource(String name) {
+              return hidden.findResource(name);
+            }
+          };
+      assertThat(fitOfDone(container)).isEqualTo(Namesakes.Fit.MAYBE);
+      assertThat(fitOfDone(hidden)).isEqualTo(Namesakes.Fit.YES);
+    }
+  }
+
+  private static Namesakes.Fit fitOfDone(ClassLoader loader) {
+    var done = new CapturePlan.Capture(EventKind.SEND, null, "Done", List.of());
+    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), List.of(done));
+    return new ClassPath(loader).namesakesFor(plan, null).fit("Done", "akka.Done");
   }
 
   @Test
