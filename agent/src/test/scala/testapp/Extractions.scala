@@ -10,6 +10,7 @@ object Extractions {
   case class Wrapped(id: Long, payload: Any)
   case class Outer(inner: Wrapped)
   case class Coded(id: String, bytes: Array[Byte])
+  case class Supplied(content: java.util.Optional[Any])
   case object Tick
 
   private var runs = 0
@@ -28,6 +29,7 @@ object Extractions {
   private val rare: PartialFunction[Any, (String, Any)] = {
     case id: String       => (id, try rebuilt(id) catch { case _: Exception => Tick })
     case Coded(id, bytes) => (id, decode(bytes))
+    case Supplied(inside) => ("id", inside.get)
   }
 
   def checkAll(): Unit = {
@@ -43,7 +45,8 @@ object Extractions {
     check(Outer(Wrapped(1, Load("a"))))
     check(Outer(Wrapped(1, Tick)), "Tick$")
     check("a", "Load", "Tick$")
-    check(Coded("a", Array()), "any Object")
+    check(Coded("a", Array()), "Load")
+    check(Supplied(java.util.Optional.of(Load("a"))), "any Object")
     require(runs == 0)
   }
 }

@@ -129,7 +129,6 @@ class SideDoorsIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void soIsThatOfOneThatAFunctionValueWillMake() {
     assertOwnedUpTo("Secret", 1);
   }

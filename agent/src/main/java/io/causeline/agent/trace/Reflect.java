@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import java.lang.invoke.SerializedLambda;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.LastingClasses;
@@ -166,6 +167,13 @@ public final class Reflect {
     } catch (NoSuchFieldException | LinkageError none) {
       return null;
     }
+  }
+
+  /** The method and the captured values of a lambda. It throws unless that is serializable. */
+  public static SerializedLambda describe(Object lambda) throws ReflectiveOperationException {
+    Method describe = lambda.getClass().getDeclaredMethod("writeReplace");
+    describe.setAccessible(true);
+    return (SerializedLambda) describe.invoke(lambda);
   }
 
   /** Looks a key up in a Scala map, and returns the option. */

@@ -28,6 +28,10 @@ record Code(Class<?> owner, MethodNode method) {
 
   /** The class that this code means by a type. It is not initialized. */
   Class<?> classOf(Type type) {
+    return classOf(type, owner);
+  }
+
+  static Class<?> classOf(Type type, Class<?> owner) {
     try {
       return Class.forName(type.getInternalName().replace('/', '.'), false, owner.getClassLoader());
     } catch (ClassNotFoundException | LinkageError | SecurityException missing) {

@@ -1,5 +1,10 @@
 package io.causeline.agent.trace.sharding;
 
+import io.causeline.recorder.Privileged;
+import io.causeline.agent.trace.Reflect;
+import java.util.stream.Stream;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.invoke.SerializedLambda;
 import io.causeline.agent.trace.sharding.Operand.Made;
 import io.causeline.agent.trace.sharding.Operand.Pair;
 import io.causeline.agent.trace.sharding.Operand.Real;
@@ -203,11 +208,42 @@ final class Walk {
         return null;
       }
       Class<?> receiver = receiverOf(call, arguments);
+      if (receiver != null && receiver.isHidden() && arguments.get(0) instanceof Real lambda) {
+        return Privileged.get(() -> returnedByLambda(lambda, call, arguments));
+      }
       Code callee = receiver == null ? null : Code.of(receiver, call.name, call.desc);
       if (receiver != null && isPlainEquals(call, receiver) && differInClass(arguments)) {
         return Set.of(new Whole(0));
       }
       return resultsOf(callee, arguments, depth + 1);
+    }
+
+    /** It has no class file. Scala's name a static method, which takes their captures first. */
+    private @Nullable Set<Operand> returnedByLambda(
+        Real function, MethodInsnNode call, List<Operand> arguments) {
+      SerializedLambda lambda;
+      try {
+        lambda = Reflect.describe(function.value());
+      } catch (ReflectiveOperationException | RuntimeException notSerializable) {
+        return null;
+      }
+      Type body = Type.getMethodType(lambda.getImplMethodSignature());
+      if (!call.name.equals(lambda.getFunctionalInterfaceMethodName())
+          || lambda.getImplMethodKind() != MethodHandleInfo.REF_invokeStatic
+          || Stream.concat(Stream.of(body.getReturnType()), Stream.of(body.getArgumentTypes()))
+              .anyMatch(type -> type.getSort() < Type.ARRAY)) {
+        return null;
+      }
+      List<Operand> all = new ArrayList<>();
+      for (int at = 0; at < lambda.getCapturedArgCount(); at++) {
+        Object captured = lambda.getCapturedArg(at);
+        all.add(captured == null ? Special.NULL : new Real(captured, function.isContent()));
+      }
+      all.addAll(arguments.subList(1, arguments.size()));
+      dependsOnContent |= function.isContent();
+      Class<?> owner = Code.classOf(Type.getObjectType(lambda.getImplClass()), function.exactClass());
+      return resultsOf(
+          Code.of(owner, lambda.getImplMethodName(), lambda.getImplMethodSignature()), all, depth + 1);
     }
 
     private @Nullable Class<?> receiverOf(MethodInsnNode call, List<Operand> arguments) {
