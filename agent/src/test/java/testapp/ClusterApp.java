@@ -5,6 +5,7 @@ import com.typesafe.config.ConfigFactory;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.pekko.actor.typed.ActorRef;
 import org.apache.pekko.actor.typed.ActorSystem;
 import org.apache.pekko.actor.typed.Behavior;
@@ -119,15 +120,21 @@ public final class ClusterApp {
     EntityTypeKey<Note> key = EntityTypeKey.create(Note.class, "Announced");
     ActorRef<Note> sink = scenes.sink("sink");
     ClusterSharding sharding = ClusterSharding.get(scenes.system());
+    AtomicReference<Got> asked = new AtomicReference<>();
     sharding.init(
         Entity.of(
             key,
             entity -> {
-              sink.tell(Note.root("made"));
+              // The shard answers the first message with it, so the asker has not sent it.
+              sink.tell(Note.root("made").causedBy(asked.get().name(), ""));
               return TypedScenes.doer((got, context) -> {});
             }));
     scenes.once(
-        "source", (got, context) -> sharding.entityRefFor(key, "new").tell(got.then("hello")));
+        "source",
+        (got, context) -> {
+          asked.set(got);
+          sharding.entityRefFor(key, "new").tell(got.then("hello"));
+        });
   }
 
   /** A hand-off may drop what is buffered, so this waits for no message in particular. */

@@ -15,6 +15,8 @@ import org.apache.pekko.cluster.Cluster;
 import org.apache.pekko.cluster.sharding.ClusterSharding;
 import org.apache.pekko.cluster.sharding.ClusterShardingSettings;
 import org.apache.pekko.cluster.sharding.ShardRegion;
+import org.apache.pekko.cluster.sharding.typed.javadsl.Entity;
+import org.apache.pekko.cluster.sharding.typed.javadsl.EntityTypeKey;
 import org.apache.pekko.cluster.sharding.typed.javadsl.ShardedDaemonProcess;
 import org.apache.pekko.cluster.singleton.ClusterSingletonManager;
 import org.apache.pekko.cluster.singleton.ClusterSingletonManagerSettings;
@@ -69,6 +71,25 @@ public record SpawnsApp(ActorSystem system) {
     play("rememberedMessage", it -> Doer.tell(region("C", it, true), Asker.note("wake")));
     play("rememberedStart", it -> Doer.tell(region("D", it, true), start));
     play("daemon", this::startDaemon);
+    play("factory", it -> spawnInFactory("E", it, false));
+    play("rememberedFactory", it -> spawnInFactory("F", it, true));
+  }
+
+  /** The function that makes an entity's behavior runs in its shard. */
+  private void spawnInFactory(String name, Props helper, boolean remembers) {
+    var typed = Adapter.toTyped(system);
+    var sharding = org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding.get(typed);
+    var settings = org.apache.pekko.cluster.sharding.typed.ClusterShardingSettings.create(typed);
+    EntityTypeKey<Note> type = EntityTypeKey.create(Note.class, name);
+    sharding.init(
+        Entity.of(
+                type,
+                entity -> {
+                  system.actorOf(helper);
+                  return Behaviors.ignore();
+                })
+            .withSettings(settings.withRememberEntities(remembers)));
+    sharding.entityRefFor(type, "a b").tell(Asker.note("wake"));
   }
 
   /** Whoever asks for the routee has not heard of the pool's spawn. */

@@ -14,8 +14,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,10 @@ final class Records {
 
   List<Entry> all() {
     return List.copyOf(byId.values());
+  }
+
+  Entry withId(long id) {
+    return Objects.requireNonNull(byId.get(id));
   }
 
   List<Entry> of(RecordKind kind) {
@@ -165,11 +171,16 @@ final class Records {
 
   /** Whether recorded links lead from one record to the other. */
   boolean isBefore(Entry earlier, Entry later) {
+    return isBefore(earlier, later, any -> true);
+  }
+
+  /** The same by way of the records that pass a test. */
+  boolean isBefore(Entry earlier, Entry later, Predicate<Entry> passed) {
     Set<Long> seen = new HashSet<>();
     ArrayDeque<Long> next = new ArrayDeque<>(List.of(later.id()));
     while (!next.isEmpty()) {
       Entry at = byId.get(next.pop());
-      if (at != null && seen.add(at.id())) {
+      if (at != null && passed.test(at) && seen.add(at.id())) {
         next.addAll(List.of(at.previous(), at.cause()));
       }
     }

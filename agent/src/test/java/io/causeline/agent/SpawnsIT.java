@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,9 @@ class SpawnsIT {
         "start",
         "rememberedMessage",
         "rememberedStart",
-        "daemon"
+        "daemon",
+        "factory",
+        "rememberedFactory"
       })
   void aStartComesAfterTheStepThatAskedForIt(String scene) {
     Entry end = step(scene + "/end");
@@ -42,13 +45,22 @@ class SpawnsIT {
             .filter(it -> it.actorId().equals(end.actorId()) && records.isBefore(it, end))
             .reduce((earlier, later) -> later)
             .orElseThrow();
-    assertThat(records.isBefore(step(scene + "/begin"), start)).isTrue();
+    Entry begin = step(scene + "/begin");
+    assertThat(records.isBefore(begin, start)).isTrue();
+    assertThat(records.isBefore(begin, start, SpawnsIT::isPassed))
+        .as("by relays and the application's actors alone")
+        .isTrue();
   }
 
   @Test
   void noPastIsUnknown() {
     assertThat(records.losses()).isEmpty();
     assertThat(records.withUnknownPast()).isEmpty();
+  }
+
+  private static boolean isPassed(Entry entry) {
+    return entry.role().nature() == Role.Nature.RELAY
+        || entry.role().className().startsWith("testapp.");
   }
 
   private static Entry step(String id) {

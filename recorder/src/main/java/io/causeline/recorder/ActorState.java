@@ -24,6 +24,7 @@ public class ActorState {
   public Supplier<String> path = () -> "";
   public @Nullable Class<?> type;
   public boolean opaque;
+  private boolean relay;
 
   /** Null unless it runs a stream. */
   public @Nullable ElementRecorder elements;
@@ -111,6 +112,12 @@ public class ActorState {
     opaque = true;
   }
 
+  /** Says that the actor is the framework's, and only transport. */
+  protected final void makeRelay() {
+    opaque = true;
+    relay = true;
+  }
+
   /** Says that the actor's set-up may yet show it to be of another class. */
   public final void awaitType() {
     typePending = true;
@@ -166,7 +173,7 @@ public class ActorState {
     } else if (identity != 0) {
       return Role.Nature.PERSISTENT;
     }
-    return opaque ? Role.Nature.OPAQUE : Role.Nature.PLAIN;
+    return relay ? Role.Nature.RELAY : opaque ? Role.Nature.OPAQUE : Role.Nature.PLAIN;
   }
 
   /** Makes the actor one with all others of this identity, from its next record on. */

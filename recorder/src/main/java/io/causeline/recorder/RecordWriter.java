@@ -316,12 +316,14 @@ public final class RecordWriter {
   }
 
   /** Records what is persisted or left unhandled, as a send that nobody receives. */
-  void note(Context context, Activity activity, ActorState actor, EventKind event, Object message) {
+  long note(Context context, Activity activity, ActorState actor, EventKind event, Object message) {
     Recording current = recordingOrMiss();
-    if (current != null) {
-      Reading reading = current.appliedPlan().readerOf(actor).note(event, message);
-      writeWithin(current, context, activity, RecordKind.SEND, reading, message);
+    if (current == null) {
+      return Stamp.UNKNOWN;
     }
+    Reading reading = current.appliedPlan().readerOf(actor).note(event, message);
+    writeWithin(current, context, activity, RecordKind.SEND, reading, message);
+    return activity.latest;
   }
 
   /** Whether a rule names an event that is never recorded. */

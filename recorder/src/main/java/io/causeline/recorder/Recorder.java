@@ -247,12 +247,27 @@ public final class Recorder implements AutoCloseable {
     recordWriter.send(context, activity, actor, message);
   }
 
-  /** Records that the running actor has persisted this or left it unhandled, if a rule asks. */
-  public void note(Context context, EventKind event, Object message) {
+  /**
+   * Records that the running actor has persisted this or left it unhandled, if a rule asks. Returns
+   * the record, or else {@link Stamp#NONE}.
+   */
+  public long note(Context context, EventKind event, Object message) {
     ActorState actor = context.actor();
-    if (actor != null && recordWriter.watches(actor, event, message)) {
-      recordWriter.note(context, entered(context), actor, event, message);
+    if (actor == null || !recordWriter.watches(actor, event, message)) {
+      return Stamp.NONE;
     }
+    Activity activity = entered(context);
+    return recordWriter.note(context, activity, actor, event, message);
+  }
+
+  /** Makes a {@code persists} that was just noted the cause of what the running actor does next. */
+  public void followPersists(Context context, long record) {
+    entered(context).head = record;
+  }
+
+  /** Adds one of several {@code persists} of one write to the causes of what it does next. */
+  public void joinPersists(Context context, long record) {
+    join(context, BuiltIn.PERSISTED, record, Stamp.tick(entered(context).clock, Stamp.OWN));
   }
 
   /** False if {@link #omit} would record nothing for this message's class, whatever the event. */

@@ -199,11 +199,13 @@ final class ScriptedRun {
     begin(RecordKind.ASIDE, lane, resumed, null);
   }
 
-  /** The actor persists a message, or leaves one unhandled. */
+  /** The actor persists a message, which causes what it does next, or leaves one unhandled. */
   Cause note(Lane lane, EventKind event, Message message) {
     if (message.isCrossing()
         || !reader.shape(message.type(), event, lane.owner.role).types().isEmpty()) {
-      return new Cause(write(RecordKind.SEND, event, lane, lane.head(), message), 0);
+      long record = write(RecordKind.SEND, event, lane, lane.head(), message);
+      lane.head = event == EventKind.PERSIST ? record : lane.head;
+      return new Cause(record, 0);
     }
     return Cause.NONE;
   }

@@ -78,7 +78,7 @@ final class Form {
   }
 
   static boolean namesFirstRecord(Role role) {
-    return role.nature() == Role.Nature.PLAIN || role.nature() == Role.Nature.OPAQUE;
+    return role.nature() == Role.Nature.PLAIN || role.isFrameworks();
   }
 
   /** Checks the stored bits, and adds the others. */

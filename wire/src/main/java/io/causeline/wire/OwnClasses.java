@@ -36,7 +36,8 @@ public final class OwnClasses {
   private static final String SUFFIX = ".class";
 
   /** Where an executable jar and a WAR keep the application's classes. */
-  private static final List<String> INNER_FOLDERS = List.of("BOOT-INF/classes/", "WEB-INF/classes/");
+  private static final List<String> INNER_FOLDERS =
+      List.of("BOOT-INF/classes/", "WEB-INF/classes/");
 
   /** The agent's jar can be on the class path too. */
   private static final String CAUSELINES = "io/causeline/";

@@ -153,7 +153,11 @@ public record Role(
     OPAQUE,
     THREAD,
     /** An unsharded persistent actor: one across incarnations, known by {@link Actor#identity}. */
-    PERSISTENT
+    PERSISTENT,
+    /**
+     * One of the framework's actors that is transport. Every {@code through} passes its answers.
+     */
+    RELAY
   }
 
   /**
@@ -162,6 +166,16 @@ public record Role(
    */
   public boolean mayActForAnother() {
     return nature == Nature.THREAD && !kinds.isEmpty();
+  }
+
+  /** Whether the agent could not tell the actor's kind, so that any name may mean it. */
+  public boolean lacksKind() {
+    return className.isEmpty() && (nature == Nature.PLAIN || nature == Nature.PERSISTENT);
+  }
+
+  /** Whether it is one of the framework's own actors, or a stream. */
+  public boolean isFrameworks() {
+    return nature == Nature.OPAQUE || nature == Nature.RELAY;
   }
 
   /** Whether several incarnations are one actor. */

@@ -25,6 +25,7 @@ public final class AllHooks {
           AbsenceHooks.class,
           RefusalHooks.class,
           ClusterHooks.class,
+          DeliveryHooks.class,
           MessageHooks.class,
           StashHooks.class,
           PersistenceHooks.class,

@@ -115,7 +115,11 @@ public final class LifecycleHooks {
   }
 
   @Hook(
-      in = {"actor.typed.javadsl.AbstractBehavior", "actor.typed.scaladsl.AbstractBehavior"},
+      in = {
+        "actor.typed.javadsl.AbstractBehavior",
+        "actor.typed.javadsl.AbstractMatchingBehavior",
+        "actor.typed.scaladsl.AbstractBehavior"
+      },
       method = Hook.CONSTRUCTOR,
       probed = Probed.TYPED)
   public static final class BehaviorMade {
@@ -364,7 +368,8 @@ public final class LifecycleHooks {
   @Hook(in = "cluster.sharding.Shard", method = "getOrCreateEntity")
   public static final class EntityFactory extends LeavesTransport {
     @OnMethodEnter
-    public static Frame enter() {
+    public static Frame enter(@Argument(0) String entityId) {
+      Spawns.seek(entityId);
       return Lane.originateInActor();
     }
   }

@@ -162,6 +162,15 @@ public final class PersistenceHooks {
     }
   }
 
+  /** {@code defer} queues its callback, and then gives the journal this in place of an event. */
+  @Hook(in = "persistence.NonPersistentRepr", method = Hook.CONSTRUCTOR)
+  public static final class Defer {
+    @OnMethodExit
+    public static void exit() {
+      LateWrites.noteDeferred();
+    }
+  }
+
   @Hook(
       in = "persistence.Eventsourced",
       method = {"aroundPreRestart", "aroundPostStop"})

@@ -21,7 +21,7 @@ enum StageKind {
       FlattenMerge Switch SubSink FutureFlow SetupFlowStage SetupSourceStage LazySource
       RestartWithBackoff(Source|Flow|Sink) GraphStages.FutureFlattenSource
       ActorGraphInterpreter.ActorOutputBoundary ActorRefSinkStage ActorRefBackpressureSinkStage
-      HeadOptionStage QueueSink
+      HeadOptionStage QueueSink FastForwardingFilter
       (External)?(Plain|Committable|Transactional)(Sub)?Source(StageLogic)?
       (Transactional)?SourceWithOffsetContext
       (DefaultProducer|TransactionalProducer|CommittingProducerSink)StageLogic"""),
@@ -57,7 +57,7 @@ enum StageKind {
   UNKNOWN("");
 
   private static final String PACKAGES =
-      "(stream(\\.impl(\\.fusing)?|\\.scaladsl)?|kafka\\.internal)\\.";
+      "(stream(\\.impl(\\.fusing)?|\\.scaladsl)?|(kafka|persistence\\.typed)\\.internal)\\.";
 
   private static final ClassFacts<StageKind> KINDS = ClassFacts.from(StageKind::ofClass);
 

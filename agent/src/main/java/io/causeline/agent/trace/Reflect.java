@@ -1,6 +1,5 @@
 package io.causeline.agent.trace;
 
-import java.lang.invoke.SerializedLambda;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.LastingClasses;
@@ -8,6 +7,7 @@ import io.causeline.recorder.Privileged;
 import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;

@@ -32,6 +32,7 @@ final class Signs {
   private static final String CLIENT = "org.asynchttpclient.";
   private static final String PLAYS = "play.shaded.ahc.";
   private static final String STREAMED = CLIENT + "handler.StreamedAsyncHandler";
+  private static final String MATCHING = "actor.typed.javadsl.AbstractMatchingBehavior";
   private static final String FSM = "actor.FSM$$anonfun$";
   private static final String STORED_FSM = "persistence.fsm.PersistentFSMBase$$anonfun$";
   private static final String UNHANDLED = "$$handleEventDefault$1";
@@ -79,6 +80,11 @@ final class Signs {
               entry("stream.", "stream.Materializer"),
               entry("testkit.", "testkit.TestKit"),
               // What only some of the framework's releases have
+              entry("actor.typed.delivery.", "actor.typed.delivery.ProducerController"),
+              entry(
+                  "cluster.sharding.typed.delivery.",
+                  "cluster.sharding.typed.delivery.ShardingProducerController"),
+              entry(MATCHING, MATCHING),
               entry("actor.typed.internal.pubsub.", "actor.typed.pubsub.Topic"),
               entry(
                   "persistence.query.typed.",

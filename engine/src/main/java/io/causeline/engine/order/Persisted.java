@@ -11,6 +11,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.Relation;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
 import java.util.ArrayList;
@@ -99,8 +100,8 @@ public record Persisted(
   }
 
   /**
-   * The actor's writes back to the event's own, or none if that was not found. With no
-   * confirmation, as from an older agent, the latest write is taken for a guess.
+   * The actor's writes back to the event's own, or none if that was not found. A durable state's
+   * write awaits no confirmation, and is its actor's latest.
    */
   private static List<CrossingRecord> writesBefore(
       Graph graph, Vertex event, @Nullable CrossingRecord confirmation, long from) {
@@ -110,7 +111,9 @@ public record Persisted(
       if (at.type.mark().writesJournal()) {
         CrossingRecord write = new CrossingRecord(at);
         writes.add(write);
-        if (confirmation == null || write.position == confirmation.position) {
+        if (confirmation == null) {
+          return at.type.mark() == Mark.AWAITED_WRITING ? List.of() : writes;
+        } else if (write.position == confirmation.position) {
           return writes;
         }
       }

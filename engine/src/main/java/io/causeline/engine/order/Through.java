@@ -54,6 +54,9 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
         Answer.of(
             (nature == Role.Nature.THREAD && also != Also.NOTHING)
                 || (nature == Role.Nature.OPAQUE && also == Also.THREADS_AND_ELEMENTS));
+    if (record.type.role.lacksKind()) {
+      named = named.or(Answer.UNKNOWN);
+    }
     for (int at = 0; at < actors.size(); at++) {
       named =
           named.or(Route.isActor(record.type.role, record.actorId(), actors.get(at), ids.get(at)));

@@ -132,7 +132,8 @@ public final class RecordType {
 
   /** Whether this is no actor's and no thread's doing, so that every {@code through} passes it. */
   public boolean isTransport() {
-    return gathersCompletions()
+    return role.nature() == Role.Nature.RELAY
+        || gathersCompletions()
         || kind == RecordKind.DEAD_LETTER
         || freesName()
         || is(Mark.LOOK_UP)
@@ -213,7 +214,9 @@ public final class RecordType {
 
   /** False for a record that later sends name only because it was the latest. */
   public boolean causesWhatFollows() {
-    return kind != RecordKind.SEND && kind != RecordKind.ROOT && kind != RecordKind.WAIT;
+    return (kind != RecordKind.SEND || event() == EventKind.PERSIST)
+        && kind != RecordKind.ROOT
+        && kind != RecordKind.WAIT;
   }
 
   /** Whether the actor with this id has an address by any of its kinds. */

@@ -176,6 +176,7 @@ final class Crossings {
       mark(confirmation, Mark.CONFIRMED, ~position, id, WriteOutcome.ONCE.ordinal(), send);
       follow(send, event, dice.between(0, longestConfirmation));
       follow(event, confirmation, 0);
+      confirmation.cause = idOf(event);
       recording.confirmations.put(new Verifier.Write(nodeOf(send), send.clock), event.clock);
     }
     mark(send, Mark.AWAITED_WRITING, ~position, id, 0);

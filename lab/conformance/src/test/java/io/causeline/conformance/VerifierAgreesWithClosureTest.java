@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.rules.RuleCompiler;
@@ -114,6 +115,26 @@ class VerifierAgreesWithClosureTest {
         .hasSizeGreaterThanOrEqualTo(8);
   }
 
+  @Test
+  void onWhatAWriteCauses() throws RuleException {
+    var compiled =
+        RuleCompiler.compile(
+            "closure", "rule r { when any receives B must be caused by any persists A within 1m }");
+    long held = 0;
+    for (long seed = 0; seed < 60; seed++) {
+      Truth truth = RandomRun.of(seed, Set.of(Twist.NOTES, Twist.WAITS), 1_000, 300);
+      var c = new Closure(truth);
+      long violations =
+          c.receives("B")
+              .filter(t -> c.sends("A").filter(c::isPersists).noneMatch(e -> c.causes(e, t)))
+              .count();
+      var outcome = new Verifier(truth, Duration.ZERO).check(compiled, NOTHING).rules().get(0);
+      assertThat(outcome.violations()).as("seed %d", seed).isEqualTo(violations);
+      held += outcome.triggers() - violations;
+    }
+    assertThat(held).isPositive();
+  }
+
   /** Events by their place in a causal order, each with the set of all that lead to it. */
   private static final class Closure {
     private final List<TruthEvent> events = new ArrayList<>();
@@ -171,10 +192,15 @@ class VerifierAgreesWithClosureTest {
 
     private boolean opens(int e, int f) {
       return sameLane(e, f)
-          && isHead(e)
+          && (isHead(e) || isPersists(e))
           && !isHead(f)
           && events.get(e).kind() != EventKind.WAIT
           && IntStream.range(e + 1, f).noneMatch(g -> sameLane(g, f) && isHead(g) && !isRead(g));
+    }
+
+    boolean isPersists(int e) {
+      TruthEvent event = events.get(e);
+      return event.kind() == EventKind.SEND && requireNonNull(event.message()).isPersisted();
     }
 
     private boolean isRead(int e) {

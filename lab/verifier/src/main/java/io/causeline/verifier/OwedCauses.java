@@ -32,6 +32,8 @@ final class OwedCauses {
   private final Run run;
   private final LongPredicate mayBeLost;
   private final int trigger;
+  private final Candidates targets;
+  private final @Nullable Object[] bindings;
   private final IntSet marked = new IntOpenHashSet();
 
   /** The report's values, by the fields in which its rule expects them. */
@@ -42,6 +44,8 @@ final class OwedCauses {
     this.mayBeLost = mayBeLost;
     run = desk.run();
     trigger = inquiry.trigger.event();
+    targets = inquiry.plan.targets();
+    bindings = inquiry.trigger.bindings();
     report.events().stream()
         .filter(Event::waitsLeftOut)
         .forEach(it -> marked.add(chain.event(it.id())));
@@ -72,6 +76,10 @@ final class OwedCauses {
       boolean mayLeaveOut = marked.contains(effect) || run.time(anchor) > run.time(trigger);
       for (int at = 0; at < causes.size(); at++) {
         int cause = causes.getInt(at);
+        if (run.isPersists(cause) && !run.opens(effect) && !isTarget(cause)) {
+          // It is an event only where a rule names it, and its own causes are the effect's too.
+          continue;
+        }
         boolean isWait = isWait(cause);
         if ((!isWait || !mayLeaveOut || isOwed(cause, at, effect, behindWait.contains(effect)))
             && isShown.test(cause, effect)
@@ -84,6 +92,10 @@ final class OwedCauses {
       }
     }
     return seen;
+  }
+
+  private boolean isTarget(int event) {
+    return targets.matcher.mayMatch(event) && targets.matcher.test(event, bindings) == Answer.YES;
   }
 
   /** The results that a callback is run for are no waits. */

@@ -155,6 +155,14 @@ final class Run {
     return isSend(event) && schema.messages().get(type(event)).isExit();
   }
 
+  boolean isPersists(int event) {
+    return isSend(event) && schema.messages().get(type(event)).isPersisted();
+  }
+
+  private boolean causesWhatFollows(int event) {
+    return opens(event) ? kind(event) != EventKind.WAIT : isPersists(event);
+  }
+
   /** Whether the event begins a stretch of activity, and may have a predecessor in another lane. */
   boolean opens(int event) {
     return isOneOf(OPENERS, event);
@@ -273,7 +281,10 @@ final class Run {
     }
   }
 
-  /** The direct causes. A send has several: what began its step or strand, and each join since. */
+  /**
+   * The direct causes. A send has several: what began its step or strand, and each join and {@code
+   * persists} since.
+   */
   void forEachCause(int event, IntConsumer consumer) {
     if (opens(event)) {
       if (link[event] != NONE) {
@@ -284,15 +295,15 @@ final class Run {
       do {
         do {
           earlier--;
-        } while (!opens(earlier) || kind(earlier) == EventKind.WAIT);
+        } while (!causesWhatFollows(earlier));
         consumer.accept(earlier);
-      } while (kind(earlier) == EventKind.JOIN);
+      } while (kind(earlier) == EventKind.JOIN || isPersists(earlier));
     }
   }
 
   void forEachEffect(int event, IntConsumer consumer) {
     forEachLinkedFrom(event, consumer);
-    int end = opens(event) && kind(event) != EventKind.WAIT ? laneEnd(lane(event)) : event;
+    int end = causesWhatFollows(event) ? laneEnd(lane(event)) : event;
     for (int later = event + 1; later < end; later++) {
       if (!opens(later)) {
         consumer.accept(later);

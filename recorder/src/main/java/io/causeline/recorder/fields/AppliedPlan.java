@@ -288,7 +288,8 @@ public final class AppliedPlan {
         kinds.add(kind.name());
       }
     }
-    boolean nameless = noRules && key.nature() != Role.Nature.OPAQUE;
+    boolean nameless =
+        noRules && key.nature() != Role.Nature.OPAQUE && key.nature() != Role.Nature.RELAY;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
     return new Role(
         ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true, key.home());
@@ -346,7 +347,7 @@ public final class AppliedPlan {
    */
   private static boolean isTraffic(Class<?> type, Role role) {
     String name = type.getName();
-    return role.nature() == Role.Nature.OPAQUE
+    return role.isFrameworks()
         && TypeNames.isFrameworks(name)
         && !TypeNames.isPlatforms(name)
         && !name.matches(

@@ -38,7 +38,8 @@ public final class ClassPath {
         try {
           if (url.getProtocol().equals("file")) {
             places.add(Path.of(url.toURI()));
-          } else if (url.getProtocol().equals("jar") && url.getPath().matches(".*!/(WEB-INF/classes/)?")) {
+          } else if (url.getProtocol().equals("jar")
+              && url.getPath().matches(".*!/(WEB-INF/classes/)?")) {
             innerJars.add(url);
           } else {
             hasUnlistedPlace = true;

@@ -192,8 +192,7 @@ final class RecordCopier {
     } else if (ring.has(Hold.KINDLESS)) {
       losses.once(LossCause.Kind.KIND_UNKNOWN, Undecided.KINDLESS);
     }
-    boolean namedByFirst =
-        role.nature() == Role.Nature.PLAIN || role.nature() == Role.Nature.OPAQUE;
+    boolean namedByFirst = role.nature() == Role.Nature.PLAIN || role.isFrameworks();
     if (namedByFirst && ring.firstSeq() > seq) {
       return replace("two threads made an actor's first record at once");
     }

@@ -26,7 +26,7 @@ import java.util.TreeMap;
 final class Undecided {
   private static final int RECORDS_MAX = 1 << 13;
 
-  static final String KINDLESS = "an actor's set-up ended before it showed its kind";
+  static final String KINDLESS = "an actor acted whose kind could not be told";
 
   /** One such record, with all that its outcome has to repeat. */
   static final class Entry {

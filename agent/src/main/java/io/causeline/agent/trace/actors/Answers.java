@@ -70,7 +70,13 @@ public final class Answers {
   @DontInline
   public static void send(Frame frame, Object message, OwnCarrier out) {
     TracedActor traced = frame.traced;
-    if (traced == null && endsRelaying(frame, message)) {
+    if (Spawns.isFactory(frame) && !frame.answering) {
+      Carrier request = Spawns.requestFor(frame);
+      frame.causelineCarry(request.causelineRecord(), request.causelineTick(), null);
+    }
+    if (traced != null && traced.controller != null) {
+      traced.controller.send(frame, message, out);
+    } else if (traced == null && endsRelaying(frame, message)) {
       out.causelineCarry(frame.record, frame.tick, message);
     } else if (traced == null || !answers(frame, traced, message)) {
       sendWithNoPast(frame, message, out);
@@ -107,7 +113,10 @@ public final class Answers {
   }
 
   private static boolean answers(Frame frame, TracedActor traced, Object message) {
-    if (traced.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
+    if (Spawns.isFactory(frame)) {
+      return hasPast(frame);
+    } else if (traced.frameworkRole == FrameworkRole.SILENT
+        || frame.relays == Frame.Relays.NOTHING) {
       return false;
     } else if (message == BuiltIn.TIMER
         && traced.role != Role.BACKOFF

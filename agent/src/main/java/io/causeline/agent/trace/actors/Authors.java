@@ -10,7 +10,11 @@ import io.causeline.wire.TypeNames;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +51,16 @@ public final class Authors {
           "actor.typed.internal.pubsub.",
           "actor.typed.internal.receptionist.",
           "actor.typed.internal.EventStreamExtension",
-          "actor.typed.internal.adapter.EventStreamAdapter");
+          "actor.typed.internal.adapter.EventStreamAdapter",
+          "persistence.typed.delivery.");
+
+  /** The framework's behaviors that run no code. */
+  private static final Pattern IDLE =
+      Pattern.compile(".*\\.BehaviorImpl\\$(Empty|Ignore|Same|Stopped|Unhandled)Behavior\\$?");
+
+  /** Each function in one of these handles some of an actor's messages. */
+  private static final List<String> CHOICES =
+      List.of("scala.collection.immutable.$colon$colon", "scala.PartialFunction$OrElse");
 
   /**
    * @param author the class to credit unless it wraps another, or null if it only ever wraps
@@ -58,6 +71,10 @@ public final class Authors {
       return new Layer(author, inner.map(StoredField::new).toList());
     }
   }
+
+  /** A case's test and a persistent behavior's empty state may be another class's functions. */
+  private static final Comparator<Field> BY_LIKELIHOOD =
+      Comparator.comparing(field -> List.of("test", "emptyState").contains(field.getName()));
 
   private static final Layer DATA = new Layer(null, List.of());
 
@@ -74,13 +91,64 @@ public final class Authors {
 
   private Authors() {}
 
-  /** Null if there is nothing inside but the framework's and the platform's wrappers. */
-  public static @Nullable Class<?> of(Object code) {
-    Object found = innermost(code);
-    return found == null ? null : LAYERS.get(found.getClass()).author();
+  /**
+   * The classes that wrote a behavior's handlers. There are none if nothing is found inside but the
+   * framework's and the platform's wrappers.
+   */
+  static Set<Class<?>> ofHandlers(Object behavior) {
+    Set<Class<?>> found = new LinkedHashSet<>();
+    collect(behavior, DEPTH_MAX, found);
+    return found;
   }
 
-  /** The function or behavior that {@link #of} credits. */
+  /** Returns whether it has found any. */
+  private static boolean collect(@Nullable Object code, int depthLeft, Set<Class<?>> authors) {
+    if (code == null || depthLeft == 0) {
+      return false;
+    }
+    boolean takesAll = code instanceof Object[] || CHOICES.contains(code.getClass().getName());
+    boolean found = false;
+    for (Object inner : partsOf(code)) {
+      found |= (takesAll || !found) && collect(inner, depthLeft - 1, authors);
+    }
+    Class<?> author = LAYERS.get(code.getClass()).author();
+    if (!found && author != null) {
+      authors.add(author);
+    }
+    return found || author != null;
+  }
+
+  /** The behavior inside the wrappers, if it is one that runs no code, such as {@code ignore}. */
+  static @Nullable Object idleCoreOf(Object behavior) {
+    return idleCoreOf(behavior, DEPTH_MAX);
+  }
+
+  private static @Nullable Object idleCoreOf(@Nullable Object code, int depthLeft) {
+    if (code == null || depthLeft == 0) {
+      return null;
+    } else if (IDLE.matcher(Framework.nameOf(code.getClass())).matches()) {
+      return code;
+    }
+    for (Object inner : partsOf(code)) {
+      Object core = idleCoreOf(inner, depthLeft - 1);
+      if (core != null) {
+        return core;
+      }
+    }
+    return null;
+  }
+
+  private static List<@Nullable Object> partsOf(Object code) {
+    if (code instanceof Object[] handlers) {
+      boolean areCases = code.getClass().getName().endsWith("Builder$Case;");
+      return areCases ? Arrays.asList(handlers) : List.of();
+    }
+    List<@Nullable Object> parts = new ArrayList<>();
+    LAYERS.get(code.getClass()).inner().forEach(field -> parts.add(field.in(code)));
+    return parts;
+  }
+
+  /** The first function or behavior that is no wrapper. An array of handlers is not looked into. */
   static @Nullable Object innermost(Object code) {
     return search(code, DEPTH_MAX);
   }
@@ -238,13 +306,15 @@ public final class Authors {
       return DATA;
     }
     if (wraps) {
-      return Layer.of(null, innerFields(type).stream());
+      return Layer.of(null, innerFields(type).stream().sorted(BY_LIKELIHOOD));
     }
     // Scala inlines a wrapper's lambda into its callers, such as sharding and singletons.
     boolean inlined =
         type.isHidden() && !name.isEmpty() && !Framework.startsWithAny(name, NOT_WRAPPING);
-    List<Field> inner = inlined ? innerFields(type) : List.of();
+    if (inlined && innerFields(type).stream().anyMatch(Authors::holdsBehavior)) {
+      return Layer.of(null, innerFields(type).stream().filter(Authors::holdsBehavior));
+    }
     Class<?> author = isGenerated(type) || type.isLocalClass() ? findNamed(type) : host(type);
-    return Layer.of(author, inner.stream().filter(Authors::holdsBehavior));
+    return new Layer(author, List.of());
   }
 }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -111,10 +110,8 @@ final class Forecast {
   private Set<Class<?>> read(Object function, Class<?> author) {
     try {
       if (function.getClass().isHidden()) {
-        // The lambdas of both languages' interfaces are serializable, and so name their method.
-        Method describe = function.getClass().getDeclaredMethod("writeReplace");
-        describe.setAccessible(true);
-        var lambda = (SerializedLambda) describe.invoke(function);
+        // The lambdas of both languages' interfaces are serializable.
+        SerializedLambda lambda = Reflect.describe(function);
         follow(lambda.getImplClass(), lambda.getImplMethodName(), lambda.getImplMethodSignature());
       } else {
         follow(Type.getInternalName(function.getClass()), "apply", "");
@@ -289,6 +286,7 @@ final class Forecast {
     boolean givesKind =
         !Modifier.isAbstract(type.getModifiers())
             && (Framework.isA(type, "actor.typed.javadsl.AbstractBehavior")
+                || Framework.isA(type, "actor.typed.javadsl.AbstractMatchingBehavior")
                 || Framework.isA(type, "actor.typed.scaladsl.AbstractBehavior"));
     if (givesKind) {
       made.add(Authors.named(type));
@@ -300,7 +298,7 @@ final class Forecast {
     return Class.forName(internalName.replace('/', '.'), false, loader);
   }
 
-  private static ClassNode parse(Class<?> type) throws IOException {
+  static ClassNode parse(Class<?> type) throws IOException {
     try (InputStream file = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
       ClassNode parsed = new ClassNode();
       new ClassReader(file).accept(parsed, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);

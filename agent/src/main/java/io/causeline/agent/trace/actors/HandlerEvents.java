@@ -10,7 +10,9 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.core.PersistenceLane;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Stamp;
 import io.causeline.wire.WriteOutcome;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,15 +59,33 @@ public final class HandlerEvents {
     traced.writing = null;
     List<Object> events = traced.writingSeveral ? Reflect.elements(written) : List.of(written);
     long number = traced.journal == null ? 0 : traced.journal.lastNumber() - events.size();
+    List<Long> records = null;
     for (Object event : events) {
+      number++;
       if (traced.journal != null && leavesNoRecord(traced, traced.journal, event)) {
         traced.journal.confirm();
-      } else {
-        persisted(Frames.current().top(), event, number + 1);
+        continue;
       }
-      number++;
+      long record = persisted(Frames.current().top(), event, number, events.size() == 1);
+      if (record != Stamp.NONE) {
+        records = records == null ? new ArrayList<>(events.size()) : records;
+        records.add(record);
+      }
     }
     OpenWrites.end(traced);
+    if (records != null) {
+      causeCallback(traced, events.size() == 1 ? List.of() : records);
+    }
+  }
+
+  /**
+   * The callback runs only when the journal has confirmed every event, and a snapshot may be stored
+   * first. The events of one write are joined, since none of them causes another.
+   */
+  private static void causeCallback(TracedActor traced, List<Long> toJoin) {
+    Frame frame = Frames.current().top();
+    toJoin.forEach(record -> Node.recorder().joinPersists(frame.context, record));
+    frame.activation.mark(traced.placeOfWrite());
   }
 
   private static boolean leavesNoRecord(TracedActor traced, JournalPlace journal, Object event) {
@@ -92,7 +112,7 @@ public final class HandlerEvents {
     Frame frame = Frames.current().top();
     if (frame.payload != null && MessageClasses.isConfirmation(frame.payload)) {
       Object event = Reflect.call(frame.payload, "persistent");
-      persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event));
+      persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event), true);
     }
   }
 
@@ -112,18 +132,23 @@ public final class HandlerEvents {
     }
   }
 
-  private static void persisted(Frame frame, Object event, long number) {
-    note(frame, EventKind.PERSIST, event);
+  /** Returns the event's record, or {@link Stamp#NONE} if no rule names it. */
+  private static long persisted(Frame frame, Object event, long number, boolean hasOwnCallback) {
+    long record = note(frame, EventKind.PERSIST, event);
+    if (record != Stamp.NONE && hasOwnCallback) {
+      Node.recorder().followPersists(frame.context, record);
+    }
     if (frame.traced != null && frame.traced.journal != null) {
       frame.traced.journal.confirm();
       frame.traced.journal.settleThrough(frame, number, WriteOutcome.ONCE);
     }
+    return record;
   }
 
-  public static void note(Frame frame, EventKind event, Object message) {
+  public static long note(Frame frame, EventKind event, Object message) {
     Omissions.note(frame, event, message);
     frame.open();
-    Node.recorder().note(frame.context, event, untagged(message));
+    return Node.recorder().note(frame.context, event, untagged(message));
   }
 
   static Object untagged(Object event) {

@@ -7,6 +7,7 @@ import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
@@ -15,6 +16,7 @@ import io.causeline.wire.LossCause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -32,7 +34,20 @@ public final class LateWrites {
   /** By the id that each instance of an actor gives to its writes. */
   private static final ExpiringMap<Left> LEFT = new ExpiringMap<>(KEPT, System::nanoTime);
 
+  /** The payload of a callback that waits for the earlier writes, and has none of its own. */
+  private static final Object DEFERRED = new Object();
+
   private LateWrites() {}
+
+  /** Notes that the running classic actor's newest callback is only deferred. */
+  public static void noteDeferred() {
+    TracedActor traced = Lane.runningActor();
+    if (traced != null
+        && ((Deque<?>) Reflect.call(traced.instance(), "pendingInvocations")).peekLast()
+            instanceof Carrier callback) {
+      callback.causelineCarry(callback.causelineRecord(), callback.causelineTick(), DEFERRED);
+    }
+  }
 
   /** Notes the writes that a rule names and that this classic actor, which is ending, waits for. */
   public static void leave(Object actor) {
@@ -44,7 +59,8 @@ public final class LateWrites {
     List<Write> writes = new ArrayList<>();
     for (Object callback : (Collection<?>) Reflect.call(actor, "pendingInvocations")) {
       Object event = Reflect.call(callback, "evt");
-      if (Node.recorder().watchesWrite(traced, HandlerEvents.untagged(event))) {
+      if (((Carrier) callback).causelinePayload() != DEFERRED
+          && Node.recorder().watchesWrite(traced, HandlerEvents.untagged(event))) {
         writes.add(new Write(event, setUp(frame, traced, (Carrier) callback)));
       }
     }

@@ -3,20 +3,17 @@ package io.causeline.agent.trace.actors;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
-import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.TracedActor.Role;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.wire.Stamp;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.WeakHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,20 +21,56 @@ import org.jspecify.annotations.Nullable;
  * its shard starts it. Any other child starts after its parent's spawn.
  */
 public final class Spawns {
-  /** For each shard, the first request for each entity that it cannot start yet, by id. */
-  private static final Map<TracedActor, Map<String, Carrier>> WANTED =
-      Collections.synchronizedMap(new WeakHashMap<>());
+  /** Spares other JVMs a look for each message that a shard delivers. */
+  private static boolean anyPutOff;
+
+  /** What a shard has been asked for, of the entities that it could not start at once. */
+  static final class Requests {
+    private final Map<String, Carrier> firstById = new HashMap<>();
+
+    /** That of the entity which the shard is looking for now. */
+    private @Nullable Carrier sought;
+  }
 
   private Spawns() {}
 
   /** Notes that the running shard will start this entity later, for the message in hand. */
   public static void putOff(String entityId) {
     Frame frame = Frames.current().top();
-    if (frame.traced != null) {
+    TracedActor shard = frame.traced;
+    if (shard != null) {
+      anyPutOff = true;
+      if (shard.requests == null) {
+        shard.requests = new Requests();
+      }
       OwnCarrier request = new OwnCarrier();
       request.causelineCarry(frame.record, frame.tick, null);
-      WANTED.computeIfAbsent(frame.traced, shard -> new HashMap<>()).putIfAbsent(entityId, request);
+      shard.requests.firstById.putIfAbsent(entityId, request);
     }
+  }
+
+  /** Notes that the running shard looks for this entity, and starts it unless it runs. */
+  public static void seek(String entityId) {
+    TracedActor shard = anyPutOff ? Lane.runningTraced() : null;
+    if (shard != null && shard.requests != null) {
+      shard.requests.sought = shard.requests.firstById.remove(entityId);
+    }
+  }
+
+  /** Whether this frame is a shard's that starts an entity, and so runs that entity's factory. */
+  static boolean isFactory(Frame frame) {
+    return frame.traced != null
+        && frame.traced.role == Role.SHARD
+        && frame.relays == Frame.Relays.NOTHING;
+  }
+
+  /** The send for which a factory runs. */
+  static Carrier requestFor(Frame factory) {
+    Requests requests = Objects.requireNonNull(factory.traced).requests;
+    // The shard's own frame, with the message in hand, lies just below the factory's.
+    return requests != null && requests.sought != null
+        ? requests.sought
+        : factory.stack.below(factory);
   }
 
   /** Adds to the stamp of a spawn that one of the framework's actors has just made. */
@@ -46,8 +79,8 @@ public final class Spawns {
     if (parent == null || parent != child.parent || !frame.isFrameworks()) {
       return;
     }
-    if (parent.role == Role.SHARD && frame.relays == Frame.Relays.NOTHING) {
-      Carrier request = takeRequest(frame, parent, child);
+    if (isFactory(frame)) {
+      Carrier request = requestFor(frame);
       child.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SPAWN);
     } else if (frame.answering) {
       TracedActor elder = spawnedElderOf(child);
@@ -74,23 +107,6 @@ public final class Spawns {
       }
     }
     return traced.record == Stamp.NONE ? Stamp.UNKNOWN : traced.record;
-  }
-
-  private static Carrier takeRequest(Frame factory, TracedActor shard, TracedActor entity) {
-    Map<String, Carrier> wanted = WANTED.get(shard);
-    if (wanted != null && !wanted.isEmpty()) {
-      String name = (String) Reflect.call(entity.path(), "name");
-      Carrier request = wanted.remove(URLDecoder.decode(name, StandardCharsets.UTF_8));
-      if (request != null) {
-        return request;
-      }
-    }
-    // The shard's own frame, with the message in hand, lies just below the factory's.
-    int place = 0;
-    while (factory.stack.frameAt(place + 1) != factory) {
-      place++;
-    }
-    return factory.stack.frameAt(place);
   }
 
   /** The nearest of the framework's actors above this one whose spawn has a past. */

@@ -8,6 +8,7 @@ import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.Act;
 import io.causeline.recorder.ActorState;
@@ -40,9 +41,6 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     /** A relay that stands in for its one child. */
     BACKOFF
   }
-
-  private static final List<String> OPAQUE =
-      List.of("stream.impl.", "actor.typed.delivery.", "cluster.sharding.typed.delivery.");
 
   private static final List<String> STREAM_KEEPERS =
       List.of("stream.impl.StreamSupervisor", "stream.impl.MaterializerGuardian");
@@ -102,6 +100,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Whether its latest set-up has thrown, so that the next one decides its kind. */
   public boolean setUpFailed;
 
+  /** Whether its behavior shows no author. Its kind then stays pending, so no rule is misled. */
+  private boolean kindUntold;
+
   /** Whether a step must wait to be recorded until it is known not to be stashed. */
   public boolean mayStash;
 
@@ -128,6 +129,12 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Null unless it waits for an answer from its journal or snapshot store. */
   public @Nullable StoreRequests storeRequests;
 
+  /** Null unless it is a shard that has put off an entity's start. */
+  Spawns.@Nullable Requests requests;
+
+  /** Null unless it is one of reliable delivery's actors. */
+  @Nullable Controller controller;
+
   /** The relay that takes this actor's messages, once its behavior is a router or a topic. */
   public @Nullable TracedActor router;
 
@@ -153,7 +160,12 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     entity = parent != null && candidate != null && parent.isParentOf(self) ? candidate : null;
     Absences.spawn(spawning, self);
     ServedConnection.noteSpawn(parent, this);
-    spawning.send(BuiltIn.SPAWN, this);
+    if (entity == self && Spawns.isFactory(spawning)) {
+      // Its shard has recorded nothing, and Spawns will give it the request's stamp.
+      tick = Stamps.NO_PAST;
+    } else {
+      spawning.send(BuiltIn.SPAWN, this);
+    }
     spawnRecord = record;
     spawnTick = tick;
   }
@@ -176,7 +188,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** Reliable delivery's controller stands in for an entity as a backoff supervisor does. */
   private @Nullable Object entityOfChild(Object child) {
-    return role == Role.SHARD ? child : role == Role.BACKOFF || role == Role.OPAQUE ? entity : null;
+    return role == Role.SHARD ? child : role == Role.BACKOFF || controller != null ? entity : null;
   }
 
   boolean isParentOf(Object child) {
@@ -285,11 +297,16 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     typed = true;
     firstBehavior = behavior;
     awaitType();
-    Class<?> author = Authors.of(behavior);
+    Class<?> author = FirstBehavior.authorOf(behavior);
+    Object idle = author == null ? Authors.idleCoreOf(behavior) : null;
     if (author != null) {
       become(TRAITS.get(author).role(), author);
+    } else if (idle != null) {
+      become(isUsers() ? Role.APPLICATION : Role.RELAY, idle.getClass());
     } else {
-      become(isUsers() ? Role.APPLICATION : Role.RELAY, behavior.getClass());
+      // Nothing shows that it is the framework's.
+      kindUntold = true;
+      become(Role.APPLICATION, Object.class);
     }
     if (role != Role.APPLICATION) {
       firstBehavior = null;
@@ -361,9 +378,13 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     }
   }
 
+  public boolean hasUntoldKind() {
+    return kindUntold && isTypePending();
+  }
+
   /** Its kind is final once a set-up has succeeded. */
   public void endSetUp() {
-    if (isTypePending() && !setUpFailed) {
+    if (isTypePending() && !setUpFailed && !kindUntold) {
       firstBehavior = null;
       Node.recorder().retype(this, defaultType);
     }
@@ -390,7 +411,12 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     if (!described) {
       described = true;
       describe(null, name(self), frameworkClass, this);
-      makeOpaque();
+      // What keeps a daemon alive has an order of its own, but it is sharding, and so transport.
+      if (frameworkRole.keepsState() && !doesSharding) {
+        makeOpaque();
+      } else {
+        makeRelay();
+      }
     }
   }
 
@@ -420,7 +446,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
         // Sharding is transport, with whatever services it starts for itself.
         frameworkRole = FrameworkRole.SILENT;
       }
-      onlyRelays = !quiet && !doesIo && !frameworkRole.keepsState() && !recorded;
+      controller = Controller.isOne(type) ? new Controller(this) : null;
+      onlyRelays =
+          !quiet && !doesIo && controller == null && !frameworkRole.keepsState() && !recorded;
       return;
     }
     recorded = true;
@@ -436,7 +464,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   }
 
   private static Traits traitsOf(Class<?> type) {
-    if (roleOf(type) == Role.APPLICATION) {
+    if (roleOf(type) == Role.APPLICATION && !Framework.owns(type)) {
       OwnCode.add(type);
     }
     boolean persists = PERSISTENT.stream().anyMatch(name -> Framework.isA(type, name));
@@ -450,12 +478,15 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
           Framework.isA(type, "persistence.journal.WriteJournalBase")
               || Framework.isA(type, "persistence.snapshot.SnapshotStore");
       return plugin ? Role.RELAY : Role.APPLICATION;
+    } else if (name.startsWith("persistence.typed.delivery.")) {
+      // A durable queue is a persistent actor like any other.
+      return Role.APPLICATION;
     } else if (name.equals("cluster.sharding.Shard")) {
       return Role.SHARD;
     } else if (name.startsWith("pattern.") && name.contains("Backoff")) {
       return Role.BACKOFF;
     }
-    return Framework.startsWithAny(name, OPAQUE) && !Framework.startsWithAny(name, STREAM_KEEPERS)
+    return name.startsWith("stream.impl.") && !Framework.startsWithAny(name, STREAM_KEEPERS)
         ? Role.OPAQUE
         : Role.RELAY;
   }

@@ -139,7 +139,10 @@ public final class Activation {
     Object content = MessageClasses.unwrap(message);
     Kind kind = MessageClasses.kindOf(content);
     if (kind == Kind.INTERNAL) {
-      place.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
+      // What is no step may still have been sent by an actor, as a replicated event is.
+      boolean inHand = content == frame.payload;
+      place.causelineCarry(
+          inHand ? frame.record : Stamp.NONE, inHand ? frame.tick : Stamps.NO_PAST, content);
     } else if (standsForCurrent(content)) {
       stashCurrent(place);
       stashedAs = stashed == null ? null : content;
@@ -469,8 +472,10 @@ public final class Activation {
     settle();
     Stamps.copy(node, frame);
     Object message = node.causelineMessage();
-    if (frame.payload == null || MessageClasses.kindOf(frame.payload) == Kind.INTERNAL) {
+    if (frame.payload == null) {
       enterBetweenSteps();
+    } else if (MessageClasses.kindOf(frame.payload) == Kind.INTERNAL) {
+      enterForMessage();
     } else {
       beginStep(frame.payload, message);
       resumed = node;

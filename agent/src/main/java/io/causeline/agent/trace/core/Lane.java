@@ -10,6 +10,7 @@ import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.ActorHolder;
 import io.causeline.agent.trace.actors.Arrivals;
+import io.causeline.agent.trace.actors.Controller;
 import io.causeline.agent.trace.actors.FrameworkRole;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Frame.Mode;
@@ -235,9 +236,12 @@ public abstract class Lane extends ShortStep {
   @DontInline
   private void interpretOther(Object message) {
     if (state == 0 || MessageClasses.applicationsIn(message) != delivered()) {
-      Activation activation = Frames.current().top().activation();
+      Frame frame = Frames.current().top();
+      Activation activation = frame.activation();
       if (activation != null) {
         activation.interpret(message);
+      } else {
+        Controller.noteMessage(frame, message);
       }
     }
   }

@@ -74,8 +74,10 @@ final class Opening {
 
   /** Whether a step is recorded as tentative. */
   static boolean isHeld(TracedActor traced, Object message) {
-    return isAlwaysHeld(traced)
-        || (traced.mayStash && Node.recorder().watchesBeginning(traced, message));
+    // A record is tentative, or waits for its kind, but not both.
+    return !traced.hasUntoldKind()
+        && (isAlwaysHeld(traced)
+            || (traced.mayStash && Node.recorder().watchesBeginning(traced, message)));
   }
 
   /**

@@ -1,22 +1,22 @@
 package io.causeline.agent.trace.sharding;
 
-import io.causeline.recorder.Privileged;
 import io.causeline.agent.trace.Reflect;
-import java.util.stream.Stream;
-import java.lang.invoke.MethodHandleInfo;
-import java.lang.invoke.SerializedLambda;
 import io.causeline.agent.trace.sharding.Operand.Made;
 import io.causeline.agent.trace.sharding.Operand.Pair;
 import io.causeline.agent.trace.sharding.Operand.Real;
 import io.causeline.agent.trace.sharding.Operand.Some;
 import io.causeline.agent.trace.sharding.Operand.Special;
 import io.causeline.agent.trace.sharding.Operand.Whole;
+import io.causeline.recorder.Privileged;
+import java.lang.invoke.MethodHandleInfo;
+import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -241,9 +241,12 @@ final class Walk {
       }
       all.addAll(arguments.subList(1, arguments.size()));
       dependsOnContent |= function.isContent();
-      Class<?> owner = Code.classOf(Type.getObjectType(lambda.getImplClass()), function.exactClass());
+      Class<?> owner =
+          Code.classOf(Type.getObjectType(lambda.getImplClass()), function.exactClass());
       return resultsOf(
-          Code.of(owner, lambda.getImplMethodName(), lambda.getImplMethodSignature()), all, depth + 1);
+          Code.of(owner, lambda.getImplMethodName(), lambda.getImplMethodSignature()),
+          all,
+          depth + 1);
     }
 
     private @Nullable Class<?> receiverOf(MethodInsnNode call, List<Operand> arguments) {

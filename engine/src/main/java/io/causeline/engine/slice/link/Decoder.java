@@ -157,7 +157,7 @@ public final class Decoder {
               role.role.home());
       case PERSISTENT -> Identities.of(Keys.code(reader.identity(actor)), role.role.home());
       case THREAD -> Keys.code(reader.record(at));
-      case PLAIN, OPAQUE -> Keys.code(reader.identity(actor));
+      case PLAIN, OPAQUE, RELAY -> Keys.code(reader.identity(actor));
     };
   }
 }

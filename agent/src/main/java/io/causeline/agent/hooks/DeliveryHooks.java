@@ -1,0 +1,44 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.actors.Controller;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+
+/** The entries in which reliable delivery keeps the application's messages. */
+public final class DeliveryHooks {
+  private static final String PULLING =
+      "actor.typed.delivery.internal.WorkPullingProducerControllerImpl$";
+  private static final String SHARDING =
+      "cluster.sharding.typed.delivery.internal.ShardingProducerControllerImpl$";
+
+  private DeliveryHooks() {}
+
+  @Hook(
+      in = {
+        "actor.typed.delivery.DurableProducerQueue$MessageSent",
+        PULLING + "Unconfirmed",
+        SHARDING + "Buffered",
+        SHARDING + "Unconfirmed"
+      },
+      method = Hook.CONSTRUCTOR)
+  public static final class Keep {
+    @OnMethodExit
+    public static void exit(@This Carrier entry) {
+      Controller.keep(entry);
+    }
+  }
+
+  /** These are read just before the message, or its receipt, is sent. */
+  @Hook(
+      in = {PULLING + "Unconfirmed", SHARDING + "Buffered", SHARDING + "Unconfirmed"},
+      method = {"Buffered#msg", "Unconfirmed#replyTo"})
+  public static final class TakeUp {
+    @OnMethodEnter
+    public static void enter(@This Carrier entry) {
+      Controller.takeUp(entry);
+    }
+  }
+}
