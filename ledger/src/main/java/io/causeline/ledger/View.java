@@ -173,7 +173,8 @@ public record View(
       Map<String, List<Long>> unorderedReaches,
       List<Outage> outages,
       boolean founding,
-      SkippedPositions skipped) {
+      SkippedPositions skipped,
+      AgentNotes agentNotes) {
     public static final Storage ROOMY =
         new Storage(
             List.of(),
@@ -189,9 +190,11 @@ public record View(
             Map.of(),
             List.of(),
             /* founding= */ false,
-            SkippedPositions.NONE);
+            SkippedPositions.NONE,
+            AgentNotes.NONE);
 
     public Storage {
+      agentNotes = Objects.requireNonNullElse(agentNotes, AgentNotes.NONE);
       deletions = Objects.requireNonNullElse(deletions, Deletions.ofUnknownRules(deletedThrough));
       nodesWithPeers = Objects.requireNonNullElse(nodesWithPeers, Set.of());
       unorderedReaches = Objects.requireNonNullElse(unorderedReaches, Map.of());

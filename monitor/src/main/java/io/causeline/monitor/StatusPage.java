@@ -168,6 +168,7 @@ final class StatusPage {
     List<String> errors =
         counts.errors().stream()
             .filter(error -> compiled.stream().allMatch(rule -> rule.hasPlaceOf(error)))
+            .map(view.storage().agentNotes()::explain)
             .toList();
     List<String> neverMatched =
         compiled.stream()

@@ -62,7 +62,7 @@ public final class Application implements RecordingOrder.Follower {
         off
             ? null
             : new Recording(
-                registration, new AppliedPlan(assignment, recordWriter.sightings, namesakes)));
+                registration, new AppliedPlan(assignment, recordWriter.sightings, namesakes, recordWriter.methods)));
     segment.noteFollowed(assignment.number());
     firstOutcome.countDown();
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.fields.SendFinder;
@@ -52,6 +53,7 @@ public final class RecordWriter {
 
   @Nullable Locator locator;
   public @Nullable SendFinder sendFinder;
+  public AllowedMethods methods = AllowedMethods.ONLY_HARMLESS;
 
   /** Null while the node is not registered, is switched off, or has closed. */
   private volatile @Nullable Recording recording;

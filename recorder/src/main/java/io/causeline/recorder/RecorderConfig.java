@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.shipper.link.MonitorList;
 import io.causeline.recorder.shipper.spool.Spool;
@@ -49,6 +50,7 @@ public record RecorderConfig(
           "spool",
           "spool-mb",
           "link-hosts",
+          "methods",
           "container");
 
   public RecorderConfig {
@@ -83,6 +85,7 @@ public record RecorderConfig(
   public static RecorderConfig parse(String options) {
     Map<String, String> given = given(options);
     var unused = LinkHosts.parse(given.get("link-hosts"));
+    var alsoUnused = AllowedMethods.parse(given.get("methods"));
     String monitors = given.getOrDefault("monitors", "");
     String name = given.get("name");
     RecorderConfig defaults =
@@ -104,7 +107,7 @@ public record RecorderConfig(
         .withCredentials(path(given.get("credentials")));
   }
 
-  static Map<String, String> given(String options) {
+  public static Map<String, String> given(String options) {
     Map<String, String> given = new HashMap<>();
     for (String option : options.isBlank() ? new String[0] : options.split(",")) {
       String[] parts = option.split("=", 2);

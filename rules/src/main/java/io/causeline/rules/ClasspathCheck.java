@@ -115,6 +115,17 @@ public final class ClasspathCheck {
     if (reach.holds() == null) {
       source.problem(field, reach.obstacle());
     }
+    warnOfMethods(field);
+  }
+
+  private void warnOfMethods(FieldPathContext field) {
+    List<String> methods = fields.takeMethodsToAllow();
+    if (!methods.isEmpty()) {
+      warn(
+          field,
+          "'%s' may do more than return a field, and is then unreadable unless the agent has the option methods=%s"
+              .formatted(field.getText(), String.join("+", methods)));
+    }
   }
 
   /** What the variables of {@code when} hold is known to the clauses too. */
@@ -216,7 +227,9 @@ public final class ClasspathCheck {
   }
 
   private Reach field(FieldPathContext field, List<ClassInfo> instances) {
+    var unusedOfOtherPaths = fields.takeMethodsToAllow();
     List<Reach> reaches = instances.stream().map(type -> fields.read(type, parts(field))).toList();
+    warnOfMethods(field);
     Reach any = Reach.ofAny(reaches);
     if (any.holds() == null) {
       source.problem(field, any.obstacle());

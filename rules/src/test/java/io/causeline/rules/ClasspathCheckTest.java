@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,12 @@ class ClasspathCheckTest {
   record Book(long shipment, Price price, Service service) implements Command {}
 
   record Cancel(long shipment, String reason) implements Command {}
+
+  record Job(Queue<String> todo, String name, Object content) {
+    String next() {
+      return todo.remove();
+    }
+  }
 
   static final class Dock {}
 
@@ -74,6 +81,19 @@ class ClasspathCheckTest {
         .satisfiesExactly(
             kind -> assertThat(kind).contains("entity type", "did you mean 'Dock'?"),
             field -> assertThat(field).contains("Book has no field 'reason'"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Job(todo.poll(): j), java.util.Queue.poll",
+    "Job(next(): j), io.causeline.rules.ClasspathCheckTest.Job.next",
+    "Job(content.peek(): j), *.peek"
+  })
+  void saysWhichMethodTheAgentsMustAllow(String message, String option) throws RuleException {
+    assertThat(check("any sends " + message))
+        .singleElement()
+        .satisfies(it -> assertThat(it.cause()).endsWith("the option methods=" + option));
+    assertThat(check("any sends Job(name().length(): j)")).isEmpty();
   }
 
   @Test

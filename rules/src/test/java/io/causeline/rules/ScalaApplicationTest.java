@@ -268,7 +268,8 @@ class ScalaApplicationTest {
 
   @Test
   void aShownFieldMustBeSomeClasses() throws RuleException {
-    assertThat(both.get(0).check("show pallets, truck.plate, json_name, kg()")).isEmpty();
+    assertThat(both.get(0).check("show pallets, truck.plate, json_name")).isEmpty();
+    assertThat(both.get(0).check("show kg()")).singleElement().asString().endsWith("=shop.Load.kg");
     assertThatThrownBy(() -> both.get(0).check("show palets"))
         .hasMessageContaining("1:6: no class has a field 'palets'; did you mean 'pallets'?");
   }
@@ -280,7 +281,8 @@ class ScalaApplicationTest {
     Transcript.Entry entry = application.record(text, sample);
     assertThat(Objects.requireNonNull(entry.shape()).types()).contains(type);
     assertThat(entry.fields()).containsEntry(path, Literals.value(literal));
-    assertThat(application.check(text)).isEmpty();
+    // The test's agent allows every method, and only this one is more than a getter.
+    assertThat(application.check(text)).hasSize(path.startsWith("getError()") ? 1 : 0);
   }
 
   private static String rule(String pattern) {

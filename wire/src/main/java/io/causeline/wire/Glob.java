@@ -4,7 +4,7 @@ package io.causeline.wire;
 public final class Glob {
   private Glob() {}
 
-  static boolean matches(String glob, String text) {
+  public static boolean matches(String glob, String text) {
     return matches(glob, text, false);
   }
 

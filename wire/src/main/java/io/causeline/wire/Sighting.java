@@ -20,12 +20,23 @@ public record Sighting(
   /** The most that one node tells of, and that a cluster keeps. */
   public static final int COUNT_MAX = 20_000;
 
+  private static final String REFUSED_METHOD = "(refused method)";
+
   /** A field's path as a rule writes it, and its declared type. */
   public record Field(String path, String type) {}
 
   /** Says only that a JVM has a class for this name of a rule's. No real stop has a type. */
   public static Sighting ofClass(String written) {
     return new Sighting("", "", EventKind.STOP, written, List.of(), List.of());
+  }
+
+  /** Says only that an agent has not let a rule call a method, named as in its option. */
+  public static Sighting ofRefusedMethod(String name) {
+    return new Sighting(REFUSED_METHOD, "", EventKind.STOP, name, List.of(), List.of());
+  }
+
+  public boolean tellsOfRefusedMethod() {
+    return tellsOfNoEvent() && kind.equals(REFUSED_METHOD);
   }
 
   public boolean tellsOfNoEvent() {

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.AgentNotes;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -53,6 +54,8 @@ public final class Head implements Cloneable {
   boolean listsPeers;
 
   List<Outage> outages = List.of();
+
+  AgentNotes agentNotes = AgentNotes.NONE;
   Position applied = Position.NONE;
   public long time;
   long sequence;
@@ -229,6 +232,7 @@ public final class Head implements Cloneable {
         unorderedReaches,
         outages,
         founding,
-        skipped);
+        skipped,
+        agentNotes);
   }
 }

@@ -11,6 +11,10 @@ final class StoredCatalog {
 
   static void add(List<Sighting> sightings, Head head, Database.Writing writing) {
     for (Sighting sighting : sightings) {
+      head.agentNotes = head.agentNotes.with(sighting);
+      if (sighting.tellsOfRefusedMethod()) {
+        continue;
+      }
       String key = Layout.CATALOG + Codec.digest(sighting.encode());
       if (head.sightings < Sighting.COUNT_MAX && writing.get(key, Sighting.class) == null) {
         head.sightings++;

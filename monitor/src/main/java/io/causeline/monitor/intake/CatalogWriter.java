@@ -56,7 +56,8 @@ final class CatalogWriter {
 
   /** A failed reply is the application's own word, whoever receives it. */
   private static boolean concernsTheApplication(Sighting sighting) {
-    return isApplications(sighting.kindClass())
+    return sighting.tellsOfNoEvent()
+        || isApplications(sighting.kindClass())
         || isApplications(sighting.type())
         || TypeNames.isFailedReply(sighting.type());
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.doubles;
 
+import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.RecordWriter;
@@ -38,6 +39,7 @@ public final class MemoryNode {
     clock = new MeasuredClock(nanos, 0);
     setClock();
     RecordWriter recordWriter = new RecordWriter();
+    recordWriter.methods = AllowedMethods.parse("*");
     Segment segment = Segment.onHeap(ringRecords);
     application = new Application(recordWriter, segment, nanos);
     Identity identity = new Identity("", 0, 1, node, 0);

@@ -49,6 +49,7 @@ public final class AppliedPlan {
 
   private final @Nullable Sightings sightings;
   private final Namesakes namesakes;
+  private final AllowedMethods methods;
   private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
@@ -105,10 +106,11 @@ public final class AppliedPlan {
   }
 
   public AppliedPlan(RecordingOrder assigned) {
-    this(assigned, null, Namesakes.NONE);
+    this(assigned, null, Namesakes.NONE, AllowedMethods.ONLY_HARMLESS);
   }
 
-  public AppliedPlan(RecordingOrder assigned, @Nullable Sightings sightings, Namesakes namesakes) {
+  public AppliedPlan(RecordingOrder assigned, @Nullable Sightings sightings, Namesakes namesakes, AllowedMethods methods) {
+    this.methods = sightings == null ? methods : methods.onRefusal(sightings::addRefusedMethod);
     this.namesakes = namesakes;
     this.sightings = sightings;
     assignment = assigned.number();
@@ -380,12 +382,12 @@ public final class AppliedPlan {
       }
     }
     paths.addAll(plan.shown());
-    paths.removeIf(path -> new FieldPath(type, path).isAbsent());
+    paths.removeIf(path -> FieldPath.isAbsent(type, path));
     List<String> names = List.copyOf(paths);
     FieldPath[] fields = new FieldPath[names.size()];
     boolean[] hashed = new boolean[names.size()];
     for (int i = 0; i < fields.length; i++) {
-      fields[i] = new FieldPath(type, names.get(i));
+      fields[i] = new FieldPath(type, names.get(i), methods);
       hashed[i] = plan.hashedFields().contains(names.get(i));
     }
     Shape shape = new Shape(nameOf(type), List.copyOf(types), names, plan.version());

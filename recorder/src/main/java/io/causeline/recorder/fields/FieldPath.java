@@ -31,36 +31,40 @@ public final class FieldPath {
   /** Null unless the parts lead to a collection whose elements are read. */
   private final @Nullable ElementPath elements;
 
-  FieldPath(Class<?> messageClass, String path) {
-    this(path, part -> PathParts.find(messageClass, part));
+  private final AllowedMethods methods;
+
+  FieldPath(Class<?> messageClass, String path, AllowedMethods methods) {
+    this(path, methods, part -> PathParts.find(messageClass, part, methods));
+  }
+
+  /** Whether the class lacks the path's first part. */
+  static boolean isAbsent(Class<?> messageClass, String path) {
+    return PathParts.find(messageClass, path.split("\\.|(?<=\\[])", 2)[0]) == PathPart.ABSENT;
   }
 
   static FieldPath of(String name, PathPart member) {
-    return new FieldPath(name, only -> member);
+    return new FieldPath(name, AllowedMethods.ONLY_HARMLESS, only -> member);
   }
 
   /** For the rest of a path after an element, such as {@code .sku}. It may be empty. */
-  static FieldPath fromElement(String rest) {
-    return new FieldPath(rest, none -> PathPart.SELF);
+  static FieldPath fromElement(String rest, AllowedMethods methods) {
+    return new FieldPath(rest, methods, none -> PathPart.SELF);
   }
 
   @SuppressWarnings("unchecked")
-  private FieldPath(String path, Function<String, PathPart> findFirst) {
+  private FieldPath(String path, AllowedMethods methods, Function<String, PathPart> findFirst) {
+    this.methods = methods;
     int each = path.indexOf(Elements.EACH);
     int end = each < 0 ? path.length() : each + Elements.EACH.length();
     head = path.substring(0, end);
     parts = head.split("\\.");
-    elements = each < 0 ? null : new ElementPath(path.substring(end));
+    elements = each < 0 ? null : new ElementPath(path.substring(end), methods);
     first = findFirst.apply(parts[0]);
     number = parts.length == 1 && each < 0 ? first.asWholeNumber() : null;
     later = (ClassTable<PathPart>[]) new ClassTable<?>[parts.length];
     for (int part = 1; part < parts.length; part++) {
       later[part] = new ClassTable<>();
     }
-  }
-
-  boolean isAbsent() {
-    return first == PathPart.ABSENT;
   }
 
   boolean callsMethod() {
@@ -192,6 +196,6 @@ public final class FieldPath {
             && Modules.isJdk(type)
             && !Enum.class.isAssignableFrom(type)
             && contents.contentOf(type) == PathPart.ABSENT;
-    return erased ? PathPart.SELF : PathParts.find(type, part);
+    return erased ? PathPart.SELF : PathParts.find(type, part, methods);
   }
 }

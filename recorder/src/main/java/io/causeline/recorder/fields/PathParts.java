@@ -14,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 final class PathParts {
   private PathParts() {}
 
+  /** For a part that a rule has written. */
+  static PathPart find(Class<?> type, String part, AllowedMethods methods) {
+    PathPart found = find(type, part);
+    int call = part.indexOf("()");
+    return found == PathPart.ABSENT || call < 0 || methods.allow(type, part.substring(0, call))
+        ? found
+        : PathPart.UNREADABLE;
+  }
+
+  /** For a part that the agent has chosen, and knows to be harmless. */
   static PathPart find(Class<?> type, String part) {
     return Privileged.get(() -> reflect(type, part));
   }
@@ -112,7 +122,7 @@ final class PathParts {
     } else if (name.equals("name") && Constants.nameOfCaseClass(type) != PathPart.ABSENT) {
       return Constants.nameOfCaseClass(type);
     } else if (name.equals("message") && TypeNames.isFailedReply(type.getName())) {
-      return new Nested(new FieldPath(type, "status.exception.message"));
+      return new Nested(new FieldPath(type, "status.exception.message", AllowedMethods.ONLY_HARMLESS));
     } else if (name.equals("message") && Throwable.class.isAssignableFrom(type)) {
       Method getter = type.getMethod("getMessage");
       return Modules.isJdk(getter.getDeclaringClass())

@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.Log;
 import io.causeline.recorder.Application;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
@@ -28,6 +29,7 @@ public final class Sightings {
   private static final long WRITE_EVERY = TimeUnit.SECONDS.toNanos(1);
 
   private final Queue<Fresh> fresh = new ConcurrentLinkedQueue<>();
+  private final Queue<String> refusedMethods = new ConcurrentLinkedQueue<>();
 
   /** Each new plan meets the same classes again, and each new process must hear of them all. */
   private final Map<String, byte[]> known = new LinkedHashMap<>();
@@ -36,6 +38,10 @@ public final class Sightings {
 
   void add(Role role, EventKind event, @Nullable Class<?> type) {
     fresh.add(new Fresh(role, event, type == null ? null : new WeakReference<>(type)));
+  }
+
+  void addRefusedMethod(String name) {
+    refusedMethods.add(name);
   }
 
   public synchronized void addClass(String written) {
@@ -100,6 +106,11 @@ public final class Sightings {
       role.kinds().stream()
           .filter(kind -> !kind.equals(role.kind()))
           .forEach(declared -> describe(declared, role.className(), EventKind.START, "", null));
+    }
+    for (String method; (method = refusedMethods.poll()) != null; ) {
+      if (known.putIfAbsent(method + "()", Sighting.ofRefusedMethod(method).encode()) == null) {
+        Log.warn("a rule calls a method that is no plain getter. To let it run, add the option methods=" + method);
+      }
     }
     return count == known.size()
         ? List.of()

@@ -120,7 +120,7 @@ public final class UnrecordedEvents {
     String written = String.valueOf(capture.type());
     List<String> unlessOwn =
         capture.fields().stream()
-            .filter(path -> !written.contains(".") && new FieldPath(type, path).isAbsent())
+            .filter(path -> !written.contains(".") && FieldPath.isAbsent(type, path))
             .map(path -> Shape.unrecordedUnlessOwn(written, path))
             .toList();
     return unlessOwn.isEmpty() ? List.of(Shape.unrecorded(written)) : unlessOwn;

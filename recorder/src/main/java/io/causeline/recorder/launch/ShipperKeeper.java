@@ -1,5 +1,6 @@
 package io.causeline.recorder.launch;
 
+import io.causeline.recorder.fields.AllowedMethods;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -74,6 +75,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     this.config = config;
     this.badOption = badOption;
     recordWriter.sightings = sightings;
+    if (badOption == null) {
+      recordWriter.methods = AllowedMethods.parse(RecorderConfig.given(options).get("methods"));
+    }
   }
 
   /**

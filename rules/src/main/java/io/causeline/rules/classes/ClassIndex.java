@@ -1,5 +1,8 @@
 package io.causeline.rules.classes;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import io.causeline.wire.HarmlessMethods;
 import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
 import io.github.classgraph.ClassGraph;
@@ -127,6 +130,19 @@ public final class ClassIndex implements AutoCloseable {
 
   Code code(ClassInfo type) {
     return code.computeIfAbsent(type, ClassIndex::read);
+  }
+
+  /** Whether a rule may always call this method on an object of this class. */
+  boolean isHarmless(String className, String method) {
+    return HarmlessMethods.include(className, method, this::open);
+  }
+
+  private @Nullable InputStream open(String binaryName) throws IOException {
+    ClassInfo type = find(binaryName);
+    return type != null
+        ? new ByteArrayInputStream(type.getResource().load())
+        : ClassLoader.getPlatformClassLoader()
+            .getResourceAsStream(binaryName.replace('.', '/') + ".class");
   }
 
   @Override

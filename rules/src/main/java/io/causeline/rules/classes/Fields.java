@@ -1,5 +1,8 @@
 package io.causeline.rules.classes;
 
+import io.causeline.wire.HarmlessMethods;
+import java.util.TreeSet;
+import java.util.Set;
 import io.causeline.rules.Spelling;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
@@ -25,6 +28,7 @@ public final class Fields {
 
   private final ClassIndex classes;
   private final Map<ClassInfo, Members> members = new HashMap<>();
+  private final Set<String> methodsToAllow = new TreeSet<>();
 
   /**
    * What a path leads to.
@@ -59,6 +63,38 @@ public final class Fields {
 
   /** Reads a path from an instance of exactly this class. */
   public Reach read(ClassInfo type, List<String> path) {
+    return read(type, type.getName(), path);
+  }
+
+  /** What the agent's option {@code methods} may have to name for the paths read since last time. */
+  public List<String> takeMethodsToAllow() {
+    List<String> taken = List.copyOf(methodsToAllow);
+    methodsToAllow.clear();
+    return taken;
+  }
+
+  private void noteCall(String className, String declaredAs, String part) {
+    String method = part.replace("()", "");
+    if (part.endsWith("()") && !classes.isHarmless(className, method)) {
+      methodsToAllow.add(HarmlessMethods.nameInOption(declaredAs, method));
+    }
+  }
+
+  /** Past a class that is unknown, any method may be one to allow. */
+  private Reach beyondUnknown(String className, List<String> rest) {
+    for (int at = 0; at < rest.size(); at++) {
+      boolean isOfIt = at == 0 && !className.equals("java.lang.Object");
+      noteCall(isOfIt ? className : "*", isOfIt ? className : "*", rest.get(at));
+    }
+    return Reach.to(Holds.ANYTHING);
+  }
+
+  private Reach read(ClassInfo type, String declaredAs, List<String> path) {
+    // An abstract class's subclasses speak for it.
+    if (membersOf(type).find(path.get(0)) != null
+        && (!(type.isAbstract() || type.isInterface()) || classes.concrete(type).findAny().isEmpty())) {
+      noteCall(type.getName(), declaredAs, path.get(0));
+    }
     return step(ClassIndex.simpleName(type), membersOf(type), path);
   }
 
@@ -146,7 +182,7 @@ public final class Fields {
               ? new Reach(null, label + " is a map; write '[].key' or '[].value' after it", 0)
               : follow(element, Container.argument(type, side, 2), rest.subList(1, rest.size()));
       case LAZY -> new Reach(null, label + " is a lazy collection, which agents do not read", 0);
-      case UNKNOWN -> Reach.to(Holds.ANYTHING);
+      case UNKNOWN -> beyondUnknown("*", rest);
       case NONE -> new Reach(null, label + " is no collection, so leave out the '[]'", 0);
     };
   }
@@ -177,7 +213,7 @@ public final class Fields {
     ClassInfo inner = classes.find(type.name());
     if (inner != null) {
       List<ClassInfo> owners = Stream.concat(Stream.of(inner), classes.concrete(inner)).toList();
-      return Reach.ofAny(owners.stream().map(owner -> read(owner, rest)).toList());
+      return Reach.ofAny(owners.stream().map(owner -> read(owner, type.name(), rest)).toList());
     }
     Class<?> jdk = ClassIndex.inJdk(type.name());
     boolean plain = Holds.ofPlain(type.name()) != null && (jdk != null || type.isPrimitive());
@@ -188,7 +224,9 @@ public final class Fields {
           "%s is %s, which has no field '%s'; a value class is read by its own name alone";
       return new Reach(null, cause.formatted(label, TypeNames.simpleName(type.name()), part), 0);
     } else if (jdk == null) {
-      return Reach.to(Holds.ANYTHING);
+      return beyondUnknown(type.name(), rest);
+    } else if (new Members(jdk).find(part) != null) {
+      noteCall(type.name(), type.name(), part);
     }
     Reach reach =
         jdk.isEnum() && part.equals("name")
@@ -197,7 +235,7 @@ public final class Fields {
     // The application may have a subclass with more in it.
     return reach.holds() != null || Modifier.isFinal(jdk.getModifiers())
         ? reach
-        : Reach.to(Holds.ANYTHING);
+        : beyondUnknown("*", rest);
   }
 
   private Reach end(String label, Type type) {
