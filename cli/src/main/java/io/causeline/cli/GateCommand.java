@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.report.Gap;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
@@ -103,13 +104,14 @@ final class GateCommand implements Callable<Integer> {
 
     ReportSearch all = new ReportSearch(null, null, null, null, null, null);
     client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
-    Incident.of(client.gaps()).stream()
+    List<Gap> gaps = client.gaps();
+    Incident.of(gaps).stream()
         .limit(SHOWN_MOST)
         .forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.ofNodesAndRules(status));
     List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog(), client.classNames());
     CheckedRules.warn(unseen);
-    List<String> failures = new ArrayList<>(GateResult.failures(exit, wait));
+    List<String> failures = new ArrayList<>(GateResult.failures(exit, wait, gaps));
     long unheard = jvms.withActors() - status.nodes().size();
     if (unheard > 0) {
       failures.add(Text.count(unheard, "JVM") + " with an actor system never reached the monitor");

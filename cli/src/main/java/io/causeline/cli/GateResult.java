@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
 import io.causeline.api.Status;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ final class GateResult {
     return status.checkedThrough() != null && !status.checkedThrough().isBefore(time);
   }
 
-  static List<String> failures(int exit, GateWait wait) {
+  static List<String> failures(int exit, GateWait wait, List<Gap> gaps) {
     Status status = wait.status();
     List<String> failures = new ArrayList<>();
     if (exit != 0) {
@@ -25,8 +27,9 @@ final class GateResult {
     if (status.reports() > 0) {
       failures.add(Text.count(status.reports(), "violation"));
     }
-    if (status.gaps() > 0) {
-      failures.add(Text.count(status.gaps(), "gap"));
+    long unchecked = status.gaps() - gaps.stream().filter(it -> hidesNothing(it, status)).count();
+    if (unchecked > 0) {
+      failures.add(Text.count(unchecked, "gap"));
     }
     List<Status.Node> live = status.nodes().stream().filter(GateResult::isLive).toList();
     live.forEach(node -> failures.add("node " + node.name() + " outlived the command"));
@@ -44,6 +47,14 @@ final class GateResult {
       rule.counts().errors().forEach(error -> failures.add("rule " + rule.name() + ": " + error));
     }
     return failures;
+  }
+
+  /** A later JVM of the run may bring a rule's class. If none does, that rule keeps an open gap. */
+  private static boolean hidesNothing(Gap gap, Status status) {
+    return gap.cause() == Cause.UNKNOWN_CLASS
+        && gap.to() != null
+        && status.rules().stream()
+            .noneMatch(rule -> gap.rules().contains(rule.name()) && rule.counts().suspected() > 0);
   }
 
   static boolean isLive(Status.Node node) {

@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.Status;
@@ -74,7 +75,7 @@ class StatusTest {
     wait.isOver(false, status(ENDED, gaps, triggers, node));
     wait.isOver(false, status(ENDED, ENDED.plusSeconds(seconds), gaps, triggers, node));
 
-    assertThat(GateResult.failures(exit, wait)).singleElement().asString().contains(cause);
+    assertThat(GateResult.failures(exit, wait, List.of())).singleElement().asString().contains(cause);
   }
 
   @ParameterizedTest(name = "the monitor knew of it: {0}")
@@ -86,10 +87,10 @@ class StatusTest {
     assertThat(wait.isOver(!connected, status(ENDED, 0, 1, connected ? "live" : "exited")))
         .isFalse();
     assertThat(wait.isOver(false, status(exit, exit.minusSeconds(1), 0, 1, "exited"))).isFalse();
-    assertThat(GateResult.failures(0, wait))
+    assertThat(GateResult.failures(0, wait, List.of()))
         .containsExactly("checking had not finished; raise --wait");
     assertThat(wait.isOver(false, status(exit.plusSeconds(1), exit, 0, 1, "exited"))).isTrue();
-    assertThat(GateResult.failures(0, wait)).isEmpty();
+    assertThat(GateResult.failures(0, wait, List.of())).isEmpty();
   }
 
   private static Status status(Instant now, int gaps, int triggers, String node)

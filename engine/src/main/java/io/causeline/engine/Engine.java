@@ -75,6 +75,7 @@ public final class Engine {
   private Map<String, RuleCounts> counts = Map.of();
   private Set<String> openLosses = Set.of();
   private List<Outage> outages = List.of();
+  private Map<String, Set<String>> unknownNames = Map.of();
   private long time;
   private final long[] vouchedThrough = new long[Keys.PARTITIONS];
 
@@ -260,6 +261,11 @@ public final class Engine {
 
   public void outages(List<Outage> latest) {
     outages = latest;
+  }
+
+  /** As {@link Situation#unknownNames}. Without it, every name counts as known. */
+  public void unknownNames(Map<String, Set<String>> latest) {
+    unknownNames = latest;
   }
 
   /** Takes what the ledger has stored of the findings. Without it, all are taken to be stored. */
@@ -457,6 +463,7 @@ public final class Engine {
         openSince,
         counts,
         openLosses,
+        unknownNames,
         owners);
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.Gap;
 import io.causeline.wire.Sighting;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,17 +9,40 @@ import java.util.List;
  * What agents have said of the names in rules. Unlike the catalog, it is in every {@link View}.
  *
  * @param refusedMethods the latest that an agent has not let a rule call, named as in its option
+ * @param foundNames the latest that some JVM has had a class or an entity type for
+ * @param openGaps those of rules that write any other
  */
-public record AgentNotes(List<String> refusedMethods) {
-  public static final AgentNotes NONE = new AgentNotes(List.of());
+public record AgentNotes(List<String> refusedMethods, List<String> foundNames, List<Gap> openGaps) {
+  public static final AgentNotes NONE = new AgentNotes(List.of(), List.of(), List.of());
+
+  /** How the id of one of the {@link #openGaps} begins. */
+  public static final String GAP = "unknown-class-";
 
   private static final int METHODS_MAX = 200;
+  private static final int NAMES_MAX = 4_000;
 
   /** Returns itself if the sighting is no such note, or is no news. */
   public AgentNotes with(Sighting sighting) {
-    return sighting.tellsOfRefusedMethod() && !refusedMethods.contains(sighting.type())
-        ? new AgentNotes(latest(refusedMethods, sighting.type(), METHODS_MAX))
-        : this;
+    String name = sighting.type();
+    if (sighting.tellsOfRefusedMethod() && !refusedMethods.contains(name)) {
+      return new AgentNotes(latest(refusedMethods, name, METHODS_MAX), foundNames, openGaps);
+    } else if (sighting.tellsOfFoundName() && !foundNames.contains(name)) {
+      return new AgentNotes(refusedMethods, latest(foundNames, name, NAMES_MAX), openGaps);
+    }
+    return this;
+  }
+
+  /** Takes any gap as it is stored. */
+  public AgentNotes with(Gap gap) {
+    if (!gap.id().startsWith(GAP)) {
+      return this;
+    }
+    List<Gap> open = new ArrayList<>(openGaps);
+    open.removeIf(other -> other.id().equals(gap.id()));
+    if (gap.to() == null) {
+      open.add(gap);
+    }
+    return new AgentNotes(refusedMethods, foundNames, List.copyOf(open));
   }
 
   /** Adds to a rule's error the option that would mend it, if it is about a refused method. */

@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.leader.UnknownClasses;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
@@ -57,6 +58,7 @@ public final class Exchange {
   private final Silence silence;
   private final OldGaps oldGaps;
   private final UnheardRaces unheardRaces;
+  private final UnknownClasses unknownClasses;
   private final Watchdog watchdog;
   private final Outages outages;
   private final WholeCopies wholeCopies;
@@ -84,6 +86,7 @@ public final class Exchange {
     unheardRaces = new UnheardRaces(around.ledger());
     silence =
         new Silence(around.ledger(), stages.marks, peers, stages.intake::flagTimeBeforeJoining);
+    unknownClasses = new UnknownClasses(around.ledger(), machine.compilerThread());
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
     watchdog = new Watchdog(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
@@ -271,6 +274,7 @@ public final class Exchange {
     if (leads) {
       silence.judge(view, clock.now(), monotonic);
       oldGaps.close(view, clock.now());
+      unknownClasses.flag(view, stages.rulebook.current(), clock.now());
     }
     if (peers.self().equals(view.health().leader()) && clock.known()) {
       unheardRaces.flag(view, stages.rulebook.current().rules());

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.causeline.recorder.fields.AppliedPlan;
@@ -29,14 +30,17 @@ public final class Application implements RecordingOrder.Follower {
     clock = segment.clock(localNanos);
     recordWriter.losses.moveTo(segment.memory);
     recordWriter.ties.moveTo(segment.memory);
+    recordWriter.foundNames.moveTo(segment.memory);
   }
 
   @Override
   public void follow(RecordingOrder assignment) {
-    follow(assignment, Namesakes.NONE);
+    // A simulated node has no class path to look in.
+    follow(assignment, Namesakes.NONE, name -> true);
   }
 
-  public synchronized void follow(RecordingOrder assignment, Namesakes namesakes) {
+  public synchronized void follow(
+      RecordingOrder assignment, Namesakes namesakes, Predicate<String> isOnClassPath) {
     if (exited) {
       return;
     }
@@ -56,13 +60,16 @@ public final class Application implements RecordingOrder.Follower {
     }
     latest = node;
     namesakes.ownNamesIn(assignment.plan()).forEach(recordWriter.ties::ownName);
+    assignment.plan().allNamesNeeded().stream()
+        .filter(isOnClassPath)
+        .forEach(recordWriter.foundNames::add);
     recordWriter.register(registration);
     boolean off = assignment.off() || recordsNothing;
     recordWriter.use(
         off
             ? null
             : new Recording(
-                registration, new AppliedPlan(assignment, recordWriter.sightings, namesakes, recordWriter.methods)));
+                registration, new AppliedPlan(assignment, recordWriter.sightings, namesakes, recordWriter.methods, recordWriter.foundNames::add)));
     segment.noteFollowed(assignment.number());
     firstOutcome.countDown();
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.RoleReader;
@@ -46,7 +47,9 @@ public final class RecordWriter {
 
   public final Losses losses = new Losses();
   public final Standstill exit = new Standstill();
-  final Ties ties = new Ties(Memory.onHeap(Segment.LOSSES));
+  private final Memory untilShared = Memory.onHeap(Segment.LOSSES);
+  final Ties ties = new Ties(untilShared);
+  final FoundNames foundNames = new FoundNames(untilShared);
 
   /** These three are set before anything is recorded, and only for a real application. */
   public @Nullable Sightings sightings;

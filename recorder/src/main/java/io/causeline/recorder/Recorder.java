@@ -324,6 +324,11 @@ public final class Recorder implements AutoCloseable {
     recordWriter.locator = locator;
   }
 
+  /** A rule may name the kind before any of its entities has started. */
+  public void hasEntityType(String name) {
+    recordWriter.foundNames.add(name);
+  }
+
   /** Lets it tell the application's messages from its other classes. Call it as early. */
   public void findSendsWith(SendFinder finder) {
     recordWriter.sendFinder = finder;

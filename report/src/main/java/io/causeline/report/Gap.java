@@ -72,6 +72,11 @@ public record Gap(
         0);
   }
 
+  /** The reason of a gap whose cause is {@link Cause#UNKNOWN_CLASS}. */
+  public static String reasonOfUnknown(List<String> names) {
+    return "no JVM has had a class or an entity type named " + String.join(" or ", names);
+  }
+
   /** What all the parts of one {@link Incident} share. */
   public String incidentOrId() {
     return incident == null ? id : incident;

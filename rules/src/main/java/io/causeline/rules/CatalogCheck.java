@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogCheck {
   private final Source source;
   private final List<Sighting> messages;
-  private final List<String> actorClasses;
+  private final List<Sighting> catalog;
   private final Set<String> kinds = new TreeSet<>();
   private final Set<String> declared = new HashSet<>();
   private final Set<String> types = new TreeSet<>();
@@ -46,9 +46,9 @@ public final class CatalogCheck {
   private CatalogCheck(Source source, List<Sighting> catalog, @Nullable List<String> classNames) {
     this.classNames = classNames;
     this.source = source;
-    messages = catalog.stream().filter(seen -> seen.event() != EventKind.FAIL).toList();
-    actorClasses =
-        catalog.stream().map(Sighting::kindClass).filter(it -> !it.isEmpty()).distinct().toList();
+    this.catalog = catalog;
+    messages =
+        catalog.stream().filter(it -> it.event() != EventKind.FAIL && !it.type().isEmpty()).toList();
     catalog.forEach(seen -> kinds.add(seen.kind()));
     for (Sighting seen : messages) {
       types.add(TypeNames.simpleName(seen.type()));
@@ -99,18 +99,34 @@ public final class CatalogCheck {
         .toList();
   }
 
-  /** The catalog has no actor's name, path or supertypes, so before a run little can be said. */
+  /** The catalog has no actor's name or path, so before a run only a class can be doubted. */
   private void declaration(KindDeclarationContext syntax, boolean hasRun) {
     CapturePlan.Kind kind = RuleCompiler.kind(syntax);
     declared.add(kind.name());
-    String hint = "";
-    if (kind.by() == CapturePlan.By.CLASS && !kind.fits("", () -> "", actorClasses)) {
-      List<String> names = actorClasses.stream().map(TypeNames::simpleName).sorted().toList();
-      hint = hint(kind.pattern(), new TreeSet<>(names));
-    }
-    if (!kinds.contains(kind.name()) && (hasRun || !hint.isEmpty())) {
+    boolean byClass = kind.by() == CapturePlan.By.CLASS;
+    // The kind itself may have been seen under an earlier declaration.
+    boolean fitted =
+        byClass
+            ? catalog.stream().anyMatch(it -> it.isOfActorClass(kind.pattern()))
+            : kinds.contains(kind.name());
+    String hint = byClass && !fitted ? hint(kind.pattern(), actorClasses()) : "";
+    if (!fitted && (hasRun || !hint.isEmpty())) {
       doubt(syntax, "no agent has seen an actor that fits the kind '" + kind.name() + "'" + hint);
     }
+  }
+
+  private Set<String> actorClasses() {
+    Set<String> names = new TreeSet<>();
+    for (Sighting seen : catalog) {
+      names.add(TypeNames.simpleName(seen.kindClass()));
+      if (seen.type().isEmpty()) {
+        seen.supertypes().stream()
+            .filter(name -> !TypeNames.isFrameworks(name))
+            .forEach(name -> names.add(TypeNames.simpleName(name)));
+      }
+    }
+    names.remove("");
+    return names;
   }
 
   private static String hint(String written, Set<String> simpleNames) {

@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import java.util.stream.Stream;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,10 @@ public record Clause(
   }
 
   /** If so, its relation, target and window mean nothing. */
+  public Stream<String> passedKinds() {
+    return through.stream().flatMap(actor -> Stream.ofNullable(actor.kind()));
+  }
+
   public boolean isNever() {
     return tokens.equals(NEVER);
   }

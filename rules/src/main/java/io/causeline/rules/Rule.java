@@ -58,7 +58,7 @@ public record Rule(
         || selectors().stream().anyMatch(it -> it.isPlaceOf(error, variables));
   }
 
-  List<Selector> selectors() {
+  public List<Selector> selectors() {
     List<Selector> selectors = new ArrayList<>();
     if (history != null) {
       selectors.addAll(history.selectors());

@@ -58,7 +58,14 @@ public record RuleSet(
                 })
             .toList();
     List<String> hashedFields = fieldPaths().stream().filter(hashing::hidesField).toList();
-    return new CapturePlan(version, shown, hashedFields, hashing.actorKinds(), kinds, captures);
+    List<String> passed =
+        rules.stream()
+            .flatMap(rule -> rule.clauses().stream())
+            .flatMap(Clause::passedKinds)
+            .distinct()
+            .toList();
+    return new CapturePlan(
+        version, shown, hashedFields, hashing.actorKinds(), kinds, captures, passed);
   }
 
   /** Every pattern of every rule. */

@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -59,5 +60,11 @@ public record Selector(List<Pattern> alternatives, String text) {
     Set<Integer> all = new TreeSet<>();
     alternatives.forEach(pattern -> all.addAll(pattern.bound()));
     return all;
+  }
+
+  /** The types of message and the kinds of actor that it writes. */
+  public Stream<String> names() {
+    return alternatives.stream()
+        .flatMap(it -> Stream.concat(Stream.ofNullable(it.actor().kind()), Stream.ofNullable(it.type())));
   }
 }

@@ -98,11 +98,21 @@ class CatalogCheckTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true", disabledReason = "connectors-17b")
   void aDeclarationIsDoubtedThoughItsKindWasSeenUnderAnotherText() throws RuleException {
     var seen = new Sighting("Store", "shop.Depot$", EventKind.START, "", List.of(), List.of());
 
     assertThat(CatalogCheck.check("f", "actor Store = class Depott", List.of(CATALOG.get(1), seen)))
+        .isNotEmpty();
+  }
+
+  @Test
+  void aDeclarationMayNameASupertypeThatResemblesAKnownClass() throws RuleException {
+    List<String> supertypes = List.of("shop.Depots");
+    var seen = new Sighting("Depot", "shop.Depot", EventKind.START, "", supertypes, List.of());
+
+    assertThat(CatalogCheck.check("f", "actor Store = class Depots", List.of(seen))).isEmpty();
+    assertThat(CatalogCheck.check("f", "rule r { when any sends Depots must be preceded by any starts within 1s }", List.of(seen)))
+        .as("an actor's supertype is no message")
         .isNotEmpty();
   }
 

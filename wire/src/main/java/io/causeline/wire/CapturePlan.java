@@ -1,5 +1,10 @@
 package io.causeline.wire;
 
+import java.util.HashSet;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param shown fields to read from every message that has them
  * @param hashedFields paths of fields that leave only as a keyed hash
  * @param hashedKinds kinds of actor whose ids leave only as a keyed hash
+ * @param passedKinds kinds of actor that a {@code through} names
  */
 public record CapturePlan(
     int version,
@@ -17,10 +23,22 @@ public record CapturePlan(
     List<String> hashedFields,
     List<String> hashedKinds,
     List<Kind> kinds,
-    List<Capture> captures) {
+    List<Capture> captures,
+    List<String> passedKinds) {
 
   public static final CapturePlan EMPTY =
       new CapturePlan(0, List.of(), List.of(), List.of(), List.of(), List.of());
+
+  /** For rules with no {@code through}. */
+  public CapturePlan(
+      int version,
+      List<String> shown,
+      List<String> hashedFields,
+      List<String> hashedKinds,
+      List<Kind> kinds,
+      List<Capture> captures) {
+    this(version, shown, hashedFields, hashedKinds, kinds, captures, List.of());
+  }
 
   /** A declared kind. {@code pattern} is a glob, or a type name where it goes by class. */
   public record Kind(String name, By by, String pattern) {
@@ -72,6 +90,38 @@ public record CapturePlan(
     }
   }
 
+  /**
+   * For each type and kind that the rules write, the names that some JVM must have, each as a class
+   * or an entity type. A kind that is declared by name or path needs none.
+   */
+  public Map<String, Set<String>> namesNeeded() {
+    Map<String, Set<String>> needed = new TreeMap<>();
+    Set<String> written = new HashSet<>(passedKinds);
+    for (Capture capture : captures) {
+      if (capture.type() != null && !capture.isOfSteps()) {
+        needed.put(capture.type(), new TreeSet<>(Set.of(capture.type())));
+      }
+      if (capture.actorKind() != null) {
+        written.add(capture.actorKind());
+      }
+    }
+    for (String kind : written) {
+      Set<String> names = needed.computeIfAbsent(kind, unused -> new TreeSet<>());
+      List<Kind> declared = kinds.stream().filter(it -> it.name().equals(kind)).toList();
+      declared.stream().filter(it -> it.by() == By.CLASS).forEach(it -> names.add(it.pattern()));
+      if (declared.isEmpty()) {
+        names.add(kind);
+      }
+    }
+    return needed;
+  }
+
+  public Set<String> allNamesNeeded() {
+    Set<String> all = new TreeSet<>();
+    namesNeeded().values().forEach(all::addAll);
+    return all;
+  }
+
   /** See {@link Role#idScheme}. {@code keyPrint} tells hash keys apart. */
   public long idScheme(long keyPrint) {
     long scheme = 0;
@@ -99,7 +149,7 @@ public record CapturePlan(
       out.text(capture.actorKind() == null ? "" : capture.actorKind());
       out.text(capture.type() == null ? "" : capture.type()).texts(capture.fields());
     }
-    return out.toArray();
+    return out.texts(passedKinds).toArray();
   }
 
   public static CapturePlan decode(byte[] bytes) {
@@ -114,7 +164,8 @@ public record CapturePlan(
         in.texts(),
         in.list(at -> new Kind(at.text(), at.oneOf(By.values()), at.text())),
         in.list(
-            at -> new Capture(at.oneOf(EventKind.values()), orNull(at), orNull(at), at.texts())));
+            at -> new Capture(at.oneOf(EventKind.values()), orNull(at), orNull(at), at.texts())),
+        in.texts());
   }
 
   private static @Nullable String orNull(ByteReader in) {

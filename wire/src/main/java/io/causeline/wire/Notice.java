@@ -87,6 +87,12 @@ public sealed interface Notice {
    */
   record OwnNames(List<Long> codes) implements Notice {}
 
+  /**
+   * The {@link Keys#code} of each of {@link CapturePlan#allNamesNeeded} that this node has. It is
+   * said no later than a record that such a name fits, and repeated as {@link Ties} are.
+   */
+  record FoundNames(List<Long> codes) implements Notice {}
+
   /** News of one peer with no agent. It went by that time, or was met or left behind no earlier. */
   record Peer(String name, Change change, long at) implements Notice {
     /** The order is part of the wire format. */
@@ -161,6 +167,9 @@ public sealed interface Notice {
     } else if (notice instanceof OwnNames names) {
       out.int8(16).varint(names.codes().size());
       names.codes().forEach(out::int64);
+    } else if (notice instanceof FoundNames names) {
+      out.int8(17).varint(names.codes().size());
+      names.codes().forEach(out::int64);
     }
   }
 
@@ -177,6 +186,7 @@ public sealed interface Notice {
       case 8 -> Ties.read(in);
       case 9 -> new Associated(NodeRanges.read(in));
       case 16 -> new OwnNames(in.list(ByteReader::int64));
+      case 17 -> new FoundNames(in.list(ByteReader::int64));
       case 24 -> new Peer(in.text(), in.oneOf(Peer.Change.values()), in.varint());
       case 25 -> new Standstill(in.varint(), in.varint(), in.varint());
       case 40 -> new OldCauses(in.varint(), in.varint());

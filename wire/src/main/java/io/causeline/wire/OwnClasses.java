@@ -42,6 +42,8 @@ public final class OwnClasses {
   /** The agent's jar can be on the class path too. */
   private static final String CAUSELINES = "io/causeline/";
 
+  private static final String AGENTS = CAUSELINES + "agent/shaded/";
+
   /** The first parts of packages that belong to nobody, beside the countries'. */
   private static final Set<String> DOMAINS = Set.of("com", "org", "net", "edu", "gov", "dev");
 
@@ -114,6 +116,9 @@ public final class OwnClasses {
     visitAll(
         listing,
         (name, contents) -> {
+          if (name.startsWith(AGENTS)) {
+            return true;
+          }
           int hash = simpleName(name).hashCode();
           names.add(hash);
           if (isFrameworks(name)) {
@@ -157,6 +162,22 @@ public final class OwnClasses {
                 && TypeNames.matches(written, binaryName(name))
                 && (written.contains(".") || !isFrameworks(name)));
     return places.stream().anyMatch(it -> it.mayHave(simple) && !visitAll(it.listing, untilFound));
+  }
+
+  /** The same for any name, with the framework's classes. A simple one goes by its hash alone. */
+  public boolean hasAny(String written) {
+    String simple = TypeNames.simpleName(written);
+    Visitor untilFound =
+        (name, contents) ->
+            !(simpleName(name).equals(simple) && TypeNames.matches(written, binaryName(name)));
+    return places.stream()
+            .anyMatch(
+                it ->
+                    it.mayHave(simple)
+                        && (simple.equals(written) || !visitAll(it.listing, untilFound)))
+        || (hasScala3
+            && enumCases(Set.of(simple)).stream()
+                .anyMatch(file -> TypeNames.matches(written, binaryName(file))));
   }
 
   /** The binary names of those that have one of these simple names. */

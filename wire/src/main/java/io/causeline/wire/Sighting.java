@@ -8,7 +8,8 @@ import java.util.List;
  * @param kind empty for a thread outside all actors
  * @param kindClass the binary name of the actor's class, or empty
  * @param type the binary name of the message's or exception's class; empty for an actor's start
- * @param supertypes the binary names of all the other classes that a rule could call it by
+ * @param supertypes the binary names of all the other classes that a rule could call it by;
+ *     for a start, those of the actor's class
  */
 public record Sighting(
     String kind,
@@ -21,6 +22,7 @@ public record Sighting(
   public static final int COUNT_MAX = 20_000;
 
   private static final String REFUSED_METHOD = "(refused method)";
+  private static final String FOUND_NAME = "(found name)";
 
   /** A field's path as a rule writes it, and its declared type. */
   public record Field(String path, String type) {}
@@ -35,6 +37,21 @@ public record Sighting(
     return new Sighting(REFUSED_METHOD, "", EventKind.STOP, name, List.of(), List.of());
   }
 
+  /** Says only that a JVM has had one of {@link CapturePlan#allNamesNeeded}. */
+  public static Sighting ofFoundName(String name) {
+    return new Sighting(FOUND_NAME, "", EventKind.STOP, name, List.of(), List.of());
+  }
+
+  public boolean tellsOfFoundName() {
+    return tellsOfNoEvent() && kind.equals(FOUND_NAME);
+  }
+
+  /** Whether it tells of an actor whose class, or a supertype of that, has this name. */
+  public boolean isOfActorClass(String written) {
+    return (!kindClass.isEmpty() && TypeNames.matches(written, kindClass))
+        || (type.isEmpty() && hasSupertype(written));
+  }
+
   public boolean tellsOfRefusedMethod() {
     return tellsOfNoEvent() && kind.equals(REFUSED_METHOD);
   }
@@ -45,8 +62,11 @@ public record Sighting(
 
   /** Whether a rule that writes this type would match the message. */
   public boolean isA(String written) {
-    return TypeNames.matches(written, type)
-        || supertypes.stream().anyMatch(name -> TypeNames.matches(written, name));
+    return !type.isEmpty() && (TypeNames.matches(written, type) || hasSupertype(written));
+  }
+
+  private boolean hasSupertype(String written) {
+    return supertypes.stream().anyMatch(name -> TypeNames.matches(written, name));
   }
 
   public byte[] encode() {

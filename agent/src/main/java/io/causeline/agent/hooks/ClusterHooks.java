@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.Gossip;
 import io.causeline.agent.trace.actors.HandOffs;
@@ -24,6 +25,16 @@ public final class ClusterHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object message) {
       HandOffs.atRegion(message);
+    }
+  }
+
+  @Hook(
+      in = "cluster.sharding.ShardRegion$",
+      method = {"props", "proxyProps"})
+  public static final class RegionMade {
+    @OnMethodEnter
+    public static void enter(@Argument(0) String entityType) {
+      Node.recorder().hasEntityType(entityType);
     }
   }
 

@@ -199,7 +199,8 @@ public final class GapBook {
             culprit != null && culprit.node() == trigger.node()
                 ? roster.nameOf(trigger.node())
                 : null,
-            flagged.lateCheck);
+            flagged.lateCheck,
+            trigger.doubt() == Doubt.UNKNOWN_CLASS ? plan.unknownNames(trigger.rule()) : List.of());
     triggers
         .computeIfAbsent(subject, it -> new TriggerGaps(it, progress, gaps, roster))
         .add(trigger);

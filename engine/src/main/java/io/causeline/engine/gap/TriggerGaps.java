@@ -1,5 +1,6 @@
 package io.causeline.engine.gap;
 
+import io.causeline.report.Gap;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NodesById;
@@ -44,14 +45,19 @@ final class TriggerGaps {
    *
    * @param node the lost node, for its own triggers. Others of their keys and times may be checked
    * @param lateCheck tells apart the late passes that will check them again; 0 if none will
+   * @param unknownNames for {@link Doubt#UNKNOWN_CLASS}, those of the rule
    */
   record Subject(
       String rule,
       Doubt doubt,
       Incidents.@Nullable Head incident,
       @Nullable String node,
-      long lateCheck) {
+      long lateCheck,
+      List<String> unknownNames) {
     Reason reason() {
+      if (!unknownNames.isEmpty()) {
+        return new Reason(doubt.cause, Gap.reasonOfUnknown(unknownNames));
+      }
       String loss = incident == null ? "" : " (latest loss: " + incident.reason() + ")";
       return new Reason(doubt.cause, doubt.text + loss);
     }

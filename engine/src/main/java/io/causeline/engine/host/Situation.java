@@ -18,6 +18,8 @@ import java.util.Set;
  * @param flaggedThrough the leader has put whatever was unchecked by this time under a gap
  * @param openLosses the ids of the gaps of declared losses that the ledger has as open
  * @param counts by rule name, as the ledger has them
+ * @param unknownNames for a type or kind in the rules, the names that it needs and that no JVM has
+ *     had, as far as the ledger knows
  */
 public record Situation(
     long now,
@@ -31,4 +33,5 @@ public record Situation(
     OpenSince openSince,
     Map<String, RuleCounts> counts,
     Set<String> openLosses,
+    Map<String, Set<String>> unknownNames,
     Owners owners) {}

@@ -51,6 +51,7 @@ final class Absence {
   /** What is left of a doubt about the events from {@code from} on. */
   @Nullable Doubt despite(Doubt unseen, Trial trial, long from) {
     return trial.check.relation == Relation.CAUSED_BY
+            && trial.check.target.unknownNames.isEmpty()
             && !key.coverage.wentUnrecorded(trial.check.target, from, trial.clock)
             && shown(trial, Trial.NoteKind.ALL_CAUSES_KNOWN, () -> knowsAllCauses(trial, from))
         ? null

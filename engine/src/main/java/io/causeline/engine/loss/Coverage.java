@@ -480,7 +480,7 @@ public final class Coverage {
         known.losses.hide(Hidden.SLICES, from, to)
             || known.losses.hide(Hidden.STATE, from, to)
             || known.losses.hide(Hidden.STATE_OF_SLOT, slot.name, from, to);
-    return dropped ? Doubt.FORGOTTEN : null;
+    return dropped ? Doubt.FORGOTTEN : slot.unknownNames.isEmpty() ? null : Doubt.UNKNOWN_CLASS;
   }
 
   /** The last time at which some node ran a plan from before this version. */

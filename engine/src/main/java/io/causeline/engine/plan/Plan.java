@@ -282,6 +282,15 @@ public final class Plan {
     return slots;
   }
 
+  /** The {@link Slot#unknownNames} of all of a rule's slots. */
+  public List<String> unknownNames(String rule) {
+    return slots.stream()
+        .filter(slot -> !slot.unknownNames.isEmpty() && !slot.retired && slot.rules.contains(rule))
+        .flatMap(slot -> slot.unknownNames.stream())
+        .distinct()
+        .toList();
+  }
+
   public RuleEdition edition() {
     return edition;
   }

@@ -72,6 +72,9 @@ public final class Slot {
   /** Whether this engine, or by the ledger's word another, has seen an event match. */
   public boolean hasMatched;
 
+  /** The names that it needs and no JVM has had. While there is one, no absence is shown. */
+  public List<String> unknownNames = List.of();
+
   /** Its events travel with their actor's id and their fields. */
   public boolean needsValues;
 

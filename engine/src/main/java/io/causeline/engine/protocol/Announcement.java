@@ -114,7 +114,9 @@ public record Announcement(
     /** The node's batch has come, but all its records of this time are lost. */
     ABSENT,
     /** Cluster time stood still for up to so many microseconds in this time. */
-    STANDSTILL
+    STANDSTILL,
+    /** A JVM has a class or an entity type whose name in the rules has the number as its code. */
+    FOUND_NAME
   }
 
   /** One that tells of no missing or lost records. */

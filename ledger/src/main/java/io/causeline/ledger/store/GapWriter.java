@@ -146,6 +146,7 @@ public final class GapWriter {
     if (OldEntries.countsOpenIncidents(head.entryFormat)) {
       incidents.noteWhetherOpen(gap);
     }
+    head.agentNotes = head.agentNotes.with(gap);
     if (gap.isOfDeclaredLoss() && head.openLosses.contains(gap.id()) != (gap.to() == null)) {
       Set<String> open = new TreeSet<>(head.openLosses);
       if (!open.remove(gap.id())) {

@@ -12,7 +12,7 @@ final class StoredCatalog {
   static void add(List<Sighting> sightings, Head head, Database.Writing writing) {
     for (Sighting sighting : sightings) {
       head.agentNotes = head.agentNotes.with(sighting);
-      if (sighting.tellsOfRefusedMethod()) {
+      if (sighting.tellsOfRefusedMethod() || sighting.tellsOfFoundName()) {
         continue;
       }
       String key = Layout.CATALOG + Codec.digest(sighting.encode());

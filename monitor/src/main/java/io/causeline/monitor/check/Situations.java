@@ -18,6 +18,7 @@ public final class Situations {
   private final Surroundings around;
   private final Rulebook rulebook;
   private final Supplier<Assignment> assignment;
+  private final NeededNames names = new NeededNames();
   private long rosterTime;
 
   public Situations(Surroundings around, Rulebook rulebook, Supplier<Assignment> assignment) {
@@ -56,6 +57,7 @@ public final class Situations {
         view.openSince(),
         view.counts(),
         view.openLosses(),
+        names.unknown(edition, view),
         assignment.get());
   }
 

@@ -1,5 +1,9 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.monitor.check.NeededNames;
+import io.causeline.monitor.check.Rulebook;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Notice;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.wire.Sighting;
 import io.causeline.wire.TypeNames;
@@ -17,6 +21,7 @@ final class CatalogWriter {
 
   private final Surroundings around;
   private final Executor thread;
+  private final NeededNames names = new NeededNames();
   private final Set<Sighting> heard = new HashSet<>();
   private final List<Sighting> unwritten = new ArrayList<>();
 
@@ -30,6 +35,15 @@ final class CatalogWriter {
     if (encoded.length <= SIGHTING_BYTES_MAX && heard.size() < Sighting.COUNT_MAX) {
       Sighting sighting = Sighting.decode(encoded);
       if (concernsTheApplication(sighting) && heard.add(sighting)) {
+        unwritten.add(sighting);
+      }
+    }
+  }
+
+  void addFound(Notice.FoundNames found, Rulebook.Edition rules) {
+    for (String name : names.allUnknown(rules, around.ledger().view())) {
+      Sighting sighting = Sighting.ofFoundName(name);
+      if (found.codes().contains(Keys.code(name)) && heard.add(sighting)) {
         unwritten.add(sighting);
       }
     }

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.wire.Sighting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.CurrentArchive;
@@ -131,6 +132,10 @@ public final class SimStore implements AutoCloseable {
 
   public void setNodeStatus(int node, NodeState.Status status, long since, long time) {
     apply(new Command.SetNodeStatus(node, status, since), time);
+  }
+
+  public void addToCatalog(List<Sighting> sightings, long time) {
+    apply(new Command.AddToCatalog(sightings), time);
   }
 
   public void flag(List<Gap> gaps, long through, long time) {

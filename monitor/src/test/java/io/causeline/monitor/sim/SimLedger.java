@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.wire.Sighting;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
@@ -294,6 +295,11 @@ final class SimLedger implements AutoCloseable {
     @Override
     public CompletableFuture<Void> setNodeStatus(int node, Status status, long since) {
       return write(time -> store.setNodeStatus(node, status, since, time));
+    }
+
+    @Override
+    public CompletableFuture<Void> addToCatalog(List<Sighting> sightings) {
+      return write(time -> store.addToCatalog(sightings, time));
     }
 
     @Override

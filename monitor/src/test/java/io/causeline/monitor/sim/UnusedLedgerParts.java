@@ -96,11 +96,6 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> addToCatalog(List<Sighting> sightings) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public CompletableFuture<Void> retain(Retention retention) {
     throw new UnsupportedOperationException();
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import java.util.function.Consumer;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
@@ -50,6 +51,8 @@ public final class AppliedPlan {
   private final @Nullable Sightings sightings;
   private final Namesakes namesakes;
   private final AllowedMethods methods;
+  private final Set<String> namesNeeded;
+  private final Consumer<String> foundName;
   private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
@@ -106,10 +109,12 @@ public final class AppliedPlan {
   }
 
   public AppliedPlan(RecordingOrder assigned) {
-    this(assigned, null, Namesakes.NONE, AllowedMethods.ONLY_HARMLESS);
+    this(assigned, null, Namesakes.NONE, AllowedMethods.ONLY_HARMLESS, name -> {});
   }
 
-  public AppliedPlan(RecordingOrder assigned, @Nullable Sightings sightings, Namesakes namesakes, AllowedMethods methods) {
+  public AppliedPlan(RecordingOrder assigned, @Nullable Sightings sightings, Namesakes namesakes, AllowedMethods methods, Consumer<String> foundName) {
+    this.foundName = foundName;
+    namesNeeded = assigned.plan().allNamesNeeded();
     this.methods = sightings == null ? methods : methods.onRefusal(sightings::addRefusedMethod);
     this.namesakes = namesakes;
     this.sightings = sightings;
@@ -154,7 +159,16 @@ public final class AppliedPlan {
     return UnrecordedEvents.countCaptures(plan, type);
   }
 
-  void sighted(Role role, EventKind event, @Nullable Class<?> type) {
+  /** For a start, the class is the actor's. It may be on no class path that could be listed. */
+  void sighted(Role role, EventKind event, Class<?> type) {
+    List<String> classNames = Supertypes.of(type).stream().map(Supertypes::nameOf).toList();
+    for (String name : namesNeeded) {
+      if (name.equals(role.kind())
+          || classNames.stream().anyMatch(it -> TypeNames.matches(name, it))
+          || Constants.hasCase(type, name)) {
+        foundName.accept(name);
+      }
+    }
     if (sightings != null) {
       sightings.add(role, event, type);
     }
@@ -239,7 +253,7 @@ public final class AppliedPlan {
 
   private RoleReader newReader(RoleKey key) {
     Role role = role(key);
-    sighted(role, EventKind.START, null);
+    sighted(role, EventKind.START, key.type());
     if (Homes.isCrowded(key.home())) {
       return new RoleReader(this, role, IdForm.WITHHELD, key.kindOpen());
     } else if (!Collections.disjoint(role.kinds(), plan.hashedKinds())) {

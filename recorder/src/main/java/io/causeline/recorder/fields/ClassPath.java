@@ -24,6 +24,7 @@ public final class ClassPath {
   private final List<URL> innerJars = new ArrayList<>();
   private final Set<String> namesSought = new HashSet<>();
   private final Map<String, Boolean> hasClass = new HashMap<>();
+  private final Map<String, Boolean> hasAny = new HashMap<>();
   private final Set<String> found = new HashSet<>();
   private final WeakReference<@Nullable ClassLoader> loader;
   private @Nullable MessageSearch search;
@@ -98,6 +99,22 @@ public final class ClassPath {
             && TypeNames.ROOTS.stream()
                 .map(root -> root.replace('.', '/') + "actor/ActorSystem.class")
                 .anyMatch(file -> used.getResource(file) != null));
+  }
+
+  /** Whether a name fits any class at all: a library's, the framework's or the JDK's too. */
+  public boolean has(String written) {
+    return hasAny.computeIfAbsent(
+        written,
+        name -> name.endsWith(TypeNames.FAILED_REPLY) || list().hasAny(name) || isInJdk(name));
+  }
+
+  private static boolean isInJdk(String written) {
+    String nested = written.replace('.', '$');
+    Module base = Object.class.getModule();
+    return (written.startsWith("java") && ModuleLayer.boot().modules().stream().anyMatch(it -> Class.forName(it, written) != null))
+        || base.getPackages().stream()
+            .filter(base::isExported)
+            .anyMatch(in -> Class.forName(base, in + "." + nested) != null);
   }
 
   public Namesakes namesakesFor(CapturePlan plan, @Nullable SendFinder finder) {

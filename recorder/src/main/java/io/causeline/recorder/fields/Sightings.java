@@ -34,10 +34,11 @@ public final class Sightings {
   /** Each new plan meets the same classes again, and each new process must hear of them all. */
   private final Map<String, byte[]> known = new LinkedHashMap<>();
 
-  private record Fresh(Role role, EventKind event, @Nullable WeakReference<Class<?>> type) {}
+  private record Fresh(Role role, EventKind event, WeakReference<Class<?>> type) {}
 
-  void add(Role role, EventKind event, @Nullable Class<?> type) {
-    fresh.add(new Fresh(role, event, type == null ? null : new WeakReference<>(type)));
+  /** For a start, the class is the actor's. */
+  void add(Role role, EventKind event, Class<?> type) {
+    fresh.add(new Fresh(role, event, new WeakReference<>(type)));
   }
 
   void addRefusedMethod(String name) {
@@ -92,20 +93,20 @@ public final class Sightings {
 
   private synchronized List<byte[]> describedAfter(int count) {
     for (Fresh next; (next = fresh.poll()) != null; ) {
-      Class<?> met = next.type() == null ? null : next.type().get();
-      if (met == null && next.type() != null) {
+      Class<?> met = next.type().get();
+      if (met == null) {
         continue;
       }
-      Class<?> type = met == null ? null : AppliedPlan.inSource(met);
       Role role = next.role();
-      String name = type == null ? "" : Supertypes.nameOf(type);
-      // No rule can name an exception's class or read its fields.
-      Class<?> message = next.event() == EventKind.FAIL ? null : type;
-      describe(role.kind(), role.className(), next.event(), name, message);
+      if (next.event() != EventKind.START) {
+        Class<?> type = AppliedPlan.inSource(met);
+        describe(role.kind(), role.className(), next.event(), Supertypes.nameOf(type), type);
+        continue;
+      }
       // Only the agent can tell whether a declaration fits any actor.
-      role.kinds().stream()
-          .filter(kind -> !kind.equals(role.kind()))
-          .forEach(declared -> describe(declared, role.className(), EventKind.START, "", null));
+      for (String kind : role.kinds()) {
+        describe(kind, role.className(), EventKind.START, "", met);
+      }
     }
     for (String method; (method = refusedMethods.poll()) != null; ) {
       if (known.putIfAbsent(method + "()", Sighting.ofRefusedMethod(method).encode()) == null) {
@@ -118,12 +119,14 @@ public final class Sightings {
   }
 
   private void describe(
-      String kind, String kindClass, EventKind event, String type, @Nullable Class<?> message) {
+      String kind, String kindClass, EventKind event, String type, Class<?> met) {
     String key = String.join(" ", kind, kindClass, event.name(), type);
     // A lambda's class has a new name in each run.
     if (known.size() < Sighting.COUNT_MAX && !known.containsKey(key) && !key.contains("/0x")) {
-      List<String> supertypes = message == null ? List.of() : ClassOutline.supertypes(message);
-      List<Sighting.Field> fields = message == null ? List.of() : ClassOutline.fields(message);
+      // No rule can name an exception's class, or read the fields of that or of an actor.
+      boolean fails = event == EventKind.FAIL;
+      List<String> supertypes = fails ? List.of() : ClassOutline.supertypes(met);
+      List<Sighting.Field> fields = fails || type.isEmpty() ? List.of() : ClassOutline.fields(met);
       known.put(key, new Sighting(kind, kindClass, event, type, supertypes, fields).encode());
     }
   }

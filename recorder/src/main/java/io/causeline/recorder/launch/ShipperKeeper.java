@@ -203,7 +203,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
           byte[] encoded = Base64.getDecoder().decode(line.substring(Shipper.ASSIGN.length()));
           RecordingOrder assignment = RecordingOrder.decode(encoded);
           follower.follow(
-              assignment, classes.namesakesFor(assignment.plan(), recordWriter.sendFinder));
+              assignment, classes.namesakesFor(assignment.plan(), recordWriter.sendFinder), classes::has);
           classes.namesWithAClass(assignment.plan()).forEach(sightings::addClass);
           worked = true;
           assigned = true;

@@ -19,7 +19,8 @@ public final class Segment {
   static final int CLOCK = 16;
   static final int TIES = 32;
   static final int MEMBERS = TIES + Ties.WORDS;
-  public static final int LOSSES = MEMBERS + ClusterMembers.WORDS;
+  static final int FOUND_NAMES = MEMBERS + ClusterMembers.WORDS;
+  public static final int LOSSES = FOUND_NAMES + FoundNames.WORDS;
   public static final int RING = LOSSES + Losses.WORDS;
 
   private static final int ASSIGNED = 0;

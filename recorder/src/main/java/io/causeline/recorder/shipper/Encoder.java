@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.ring.HalfWrittenSlots;
 import io.causeline.recorder.ring.Identity;
@@ -44,6 +45,7 @@ public final class Encoder {
   private final RingReader ring;
   private final Losses losses;
   private final Ties ties;
+  private final FoundNames foundNames;
   private final BatchWriter writer;
   private final RecordCopier copier;
 
@@ -110,6 +112,7 @@ public final class Encoder {
     ring = new RingReader(segment);
     losses = new Losses(segment.memory);
     ties = new Ties(segment.memory);
+    foundNames = new FoundNames(segment.memory);
     writer = new BatchWriter(identity.node());
     copier = new RecordCopier(identity.node(), segment, ring, writer, losses, clock);
     if (segment.saved != null) {
@@ -144,6 +147,7 @@ public final class Encoder {
     ring = new RingReader(segment);
     losses = new Losses(segment.memory);
     ties = new Ties(segment.memory);
+    foundNames = new FoundNames(segment.memory);
     writer = new BatchWriter(latest);
     copier = new RecordCopier(latest.node(), segment, ring, writer, losses, clock);
     copier.resume(latest.firstSeq() + latest.records(), readings, tables, hash);
@@ -338,6 +342,7 @@ public final class Encoder {
     }
     losses.take(declaredThrough + 1, clock).forEach(writer::notice);
     ties.take(watermark, last).forEach(writer::notice);
+    foundNames.take(watermark).forEach(writer::notice);
     byte[] batch = writer.finish(watermark, takeClockError(), oldestPlanInBatch, last);
     declaredThrough = watermark;
     offInBatch = assignedOff || (offInBatch && awaitsApplication);

@@ -141,6 +141,8 @@ final class Announcements {
         add(Announcement.of(Announcement.Kind.CAN_PERSIST, node, 0, 0));
       } else if (notice instanceof Notice.OwnNames names) {
         names.codes().forEach(code -> widen(Announcement.Kind.OWN_NAME, "", "", code, 0));
+      } else if (notice instanceof Notice.FoundNames names) {
+        names.codes().forEach(code -> widen(Announcement.Kind.FOUND_NAME, "", "", code, 0));
       } else if (notice instanceof Notice.Cluster cluster) {
         List<@Nullable Object> members = new ArrayList<>(cluster.members());
         add(

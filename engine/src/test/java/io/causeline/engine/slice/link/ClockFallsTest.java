@@ -176,7 +176,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
             0,
             OpenSince.UNKNOWN,
             Map.of(),
-            Set.of(),
+            Set.of(), Map.of(),
             this));
   }
 

@@ -1,0 +1,87 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.report.Cause;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Notice;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No verdict rests on the absence of a class that no JVM has had. */
+class UnknownNamesTest {
+  /** A scene's nodes claim every name that the rules write, so Typo stands for one they do not. */
+  private static Scene scene(String clause) throws RuleException {
+    var scene = new Scene("rule r { when any sends Release(shipment: s) " + clause + " within 2s }");
+    scene.engine.unknownNames(Map.of("Typo", Set.of("Misspelt")));
+    return scene;
+  }
+
+  private static void releaseAfterAck(Scene scene, long shipment) {
+    scene.pass(ofSeconds(3));
+    scene
+        .east
+        .start("Dock", shipment)
+        .receives(scene.fromOutside(new Ack(shipment)))
+        .sends(new Release(shipment));
+    scene.pass(ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "must be preceded by any sends Typo(shipment: s)",
+        "must be caused by any sends Typo(shipment: s)",
+        "must be followed by any sends Typo(shipment: s)",
+        "must cause any sends Typo(shipment: s)",
+        "must not be preceded by any sends Typo(shipment: s)",
+        "must not be caused by any sends Typo(shipment: s)",
+        "must not be followed by any sends Typo(shipment: s)",
+        "must not cause any sends Typo(shipment: s)",
+        "must not be concurrent with any sends Typo(shipment: s)",
+        "must be preceded by Typo sends Ack(shipment: s)",
+        "must be preceded by 2 of any sends Ack(shipment: s) through Typo",
+        "must be preceded by any sends Ack(shipment: s) unless any sends Typo(shipment: s) between",
+        "must not be preceded by any sends Ack(shipment: s) unless any sends Typo(shipment: s) between"
+      })
+  void theGapNamesIt(String clause) throws RuleException {
+    Scene scene = scene(clause);
+
+    releaseAfterAck(scene, 7);
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("r").held()).isZero();
+    assertThat(scene.gaps())
+        .isNotEmpty()
+        .allMatch(gap -> gap.cause() == Cause.UNKNOWN_CLASS && gap.reason().endsWith("Misspelt"));
+  }
+
+  @Test
+  void anotherAlternativeStillDecides() throws RuleException {
+    Scene scene = scene("must be preceded by any sends Typo(shipment: s) or any sends Ack(shipment: s)");
+
+    releaseAfterAck(scene, 7);
+
+    assertThat(scene.counts("r").held()).isOne();
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void aNodesWordCountsBeforeTheLedgerHasIt() throws RuleException {
+    Scene scene = scene("must be preceded by any sends Typo(shipment: s)");
+    scene.west.recordsByHand().notice(new Notice.FoundNames(List.of(Keys.code("Misspelt"))));
+
+    releaseAfterAck(scene, 7);
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+}
