@@ -17,6 +17,10 @@ public final class RingReader {
   public static final long COUNT_MAX = (1L << 40) - 16;
 
   private static final int RUN = 32;
+  private static final long NONE = -1;
+
+  /** At most so small a part of the ring waits to be wiped. */
+  private static final int WIPE_SHARE = 8;
 
   /** The taken record's payload, from its start. */
   public final Payload payload = new Payload();
@@ -25,6 +29,13 @@ public final class RingReader {
   private final int capacity;
   private final long[] run = new long[RUN * Ring.WIDTH];
   private long head;
+
+  /** The position of the record that was taken last. */
+  private long latest;
+
+  /** That of the first taken record which has yet to be wiped, or {@link #NONE}. */
+  private long toWipe = NONE;
+
   private int at;
   private long header;
   private long hold;
@@ -134,6 +145,7 @@ public final class RingReader {
     at += Ring.WIDTH;
     header = run[at + Ring.HEADER];
     System.arraycopy(run, at + Ring.PAYLOAD, payload.words, 0, INLINE_WORDS);
+    latest = head;
     head = Ring.after(head, addOverflow(header, head, payload));
     hold = (header & Ring.HELD) != 0 ? payload.takeWord() : 0;
   }
@@ -173,9 +185,42 @@ public final class RingReader {
     return amendment;
   }
 
-  /** Lets the application write over every record that has been taken. */
+  /** Lets the application write over the records that have been taken, but for those to be wiped. */
   public void release() {
-    memory.setRelease(Ring.HEAD, head);
+    memory.setRelease(Ring.HEAD, toWipe == NONE ? head : toWipe);
+  }
+
+  /** Says that the taken record may hold a value that must leave only as a hash. */
+  public void wipeLater() {
+    toWipe = toWipe == NONE ? latest : toWipe;
+  }
+
+  public boolean hasMuchToWipe() {
+    return toWipe != NONE
+        && (taken() - Ring.count(toWipe) >= capacity / WIPE_SHARE
+            || Ring.overflowBetween(toWipe, head) >= Ring.overflowWords(capacity) / WIPE_SHARE);
+  }
+
+  /**
+   * Clears the payloads from the first of those records on. Their batch must be saved by now, since
+   * whoever finds the ring after a kill reads all later records from their slots.
+   */
+  public void wipe() {
+    if (toWipe == NONE) {
+      return;
+    }
+    for (long count = Ring.count(toWipe); count < taken(); count++) {
+      int slot = Ring.slotAt(count, capacity);
+      // A thread may still compare a hold's word.
+      boolean held = (memory.get(slot + Ring.HEADER) & Ring.HELD) != 0;
+      for (int word = held ? 1 : 0; word < INLINE_WORDS; word++) {
+        memory.set(slot + Ring.PAYLOAD + word, 0);
+      }
+    }
+    for (int word = (int) Ring.overflowBetween(toWipe, head) - 1; word >= 0; word--) {
+      memory.set(Ring.overflowAt(toWipe, word, capacity), 0);
+    }
+    toWipe = NONE;
   }
 
   public boolean isAbandoned() {

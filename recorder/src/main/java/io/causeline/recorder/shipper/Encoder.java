@@ -221,6 +221,8 @@ public final class Encoder {
     while (ring.taken() < Math.min(published, node.firstSlot())) {
       ring.load(ring.taken() + 1);
       ring.take();
+      ring.wipeLater();
+      ring.wipe();
     }
     if (begun) {
       completeThrough = Math.max(completeThrough, published == claimed ? time : complete);
@@ -278,7 +280,7 @@ public final class Encoder {
       int loaded = ring.load(count);
       copier.fetchActors(loaded);
       for (int record = 0; record < loaded; record++) {
-        if (writer.size() >= batchBytesMax) {
+        if (writer.size() >= batchBytesMax || ring.hasMuchToWipe()) {
           finishBatch(false);
         }
         ring.take();
@@ -352,6 +354,7 @@ public final class Encoder {
     if (segment.saved != null) {
       segment.saved.add(batch, ring.position(), copier.tables());
     }
+    ring.wipe();
     losses.noteDeclared();
     sink.accept(batch);
   }

@@ -48,6 +48,7 @@ final class RecordCopier {
     final CapturePlan plan;
     final int planVersion;
     final KeyedHash hash;
+    final boolean hashes;
     final List<Role> roles = new ArrayList<>();
     final Map<Role, Role> provisional = new HashMap<>();
     final Map<Shape, Shape> shapes = new HashMap<>();
@@ -58,6 +59,7 @@ final class RecordCopier {
       plan = assignment.plan();
       planVersion = plan.version();
       this.hash = hash;
+      hashes = plan.hashesAnything();
     }
 
     void define(int reading, byte[] definition) {
@@ -170,6 +172,9 @@ final class RecordCopier {
   /** Copies the record that the ring has just taken, and returns the version of its plan. */
   int copy() {
     Readings known = readings[ring.assignment() % ASSIGNMENTS_KEPT];
+    if (known == null || known.hashes || (known.number & 0xFF) != ring.assignment()) {
+      ring.wipeLater();
+    }
     if (ring.isAbandoned()) {
       return replace("a thread ran out of stack while it recorded");
     } else if (ring.has(Hold.AMENDS)) {

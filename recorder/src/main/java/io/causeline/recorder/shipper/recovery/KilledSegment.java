@@ -131,8 +131,6 @@ public final class KilledSegment {
     if (assignment.keyPrint() == key.keyPrint()) {
       return key;
     }
-    boolean hashesNothing =
-        assignment.plan().hashedFields().isEmpty() && assignment.plan().hashedKinds().isEmpty();
-    return assignment.keyPrint() == 0 || hashesNothing ? KeyedHash.NONE : null;
+    return assignment.keyPrint() == 0 || !assignment.plan().hashesAnything() ? KeyedHash.NONE : null;
   }
 }

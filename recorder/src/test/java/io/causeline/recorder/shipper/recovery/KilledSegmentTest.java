@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.ring.SegmentFile;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Activity;
@@ -84,6 +86,47 @@ class KilledSegmentTest {
     assertThat(stepsIn(all)).isEqualTo(stepped);
     assertThat(losses(all)).isNotEmpty().allMatch(loss -> loss.scope() == Notice.Scope.OWED_EVENTS);
     assertThat(last(all).lastSliceCovered()).isGreaterThanOrEqualTo(Slices.of(nanos / 1000 + 1));
+  }
+
+  @Test
+  void whatIsHashedIsWipedFromTheRingAndStillShippedOnceAfterAKill() {
+    for (int seed = 0; seed < 100; seed++) {
+      new KilledSegmentTest().hashAndKill(new Random(seed));
+    }
+  }
+
+  private void hashAndKill(Random random) {
+    var key = new KeyedHash(new byte[16]);
+    List<String> card = List.of("card");
+    encoder.use(new CapturePlan(2, card, card, List.of(), List.of(), List.of()), key, false);
+    pass(100);
+    List<Object> hashes = new ArrayList<>();
+    for (int round = 1 + random.nextInt(8); round > 0; round--) {
+      pass(100);
+      assertThat(secretsInRing()).isZero();
+      // The largest rounds are more than may wait to be wiped.
+      for (int left = 1 + random.nextInt(RECORDS / 4); left > 0; left--) {
+        String number = "@".repeat(6 + 9 * random.nextInt(2)) + hashes.size();
+        hashes.add(key.of(number));
+        context.current().actor = new ActorState("Dock", "1", null, () -> "");
+        recordWriter.record(context, context.current(), RecordKind.STEP, new Pay(number), 0, 0);
+      }
+      assertThat(secretsInRing()).isPositive();
+      pass(random.nextInt(2) * 10);
+    }
+
+    assertThat(shipped(0, key).entries())
+        .filteredOn(entry -> entry.kind() == RecordKind.STEP)
+        .map(entry -> entry.fields().get("card"))
+        .containsExactlyElementsOf(hashes);
+  }
+
+  private record Pay(String card) {}
+
+  private long secretsInRing() {
+    return IntStream.range(Segment.RING, (int) (SegmentFile.segmentBytes(RECORDS) / Long.BYTES))
+        .filter(word -> Long.toHexString(segment.memory.get(word)).contains("404040404040"))
+        .count();
   }
 
   @Test
@@ -252,9 +295,13 @@ class KilledSegmentTest {
   }
 
   private Transcript shipped(long frozenMicros) {
+    return shipped(frozenMicros, KeyedHash.NONE);
+  }
+
+  private Transcript shipped(long frozenMicros, KeyedHash key) {
     Spool spool = new Spool(Spool.BYTES_MIN);
     MeasuredClock measured = clock(frozenMicros);
-    new KilledSegment(segment, KeyedHash.NONE).shipInto(spool::add, measured, measured.now());
+    new KilledSegment(segment, key).shipInto(spool::add, measured, measured.now());
     Transcript transcript = new Transcript();
     for (long number = 0; number < spool.next(); number++) {
       transcript.add(spool.get(number));

@@ -1,0 +1,20 @@
+# A hashed value stayed in the clear in the ring's file (hashed-value-stays-in-the-ring)
+
+**How it shows.** Under `hash field card`, the file in `/dev/shm` held each plain value until the ring came round, which on a quiet node is never. The file outlives a kill, and a successor may move it to a disk.
+
+**Cause.** The application's threads only copy values. The agent's process hashes them as it reads, and left the slots as they were.
+
+**Fix.** While the plan hashes anything, the process zeroes each slot's payload and overflow once their batch is saved. Until then it does not release them, so no thread can be writing there.
+
+| Option | Why not |
+|---|---|
+| Hash on the application's thread | An HMAC for each message there, and the key in the application's heap |
+| Wipe each record as it is read | Whoever finds a killed JVM's ring reads all slots after the last saved batch again. It would take the zeros for the number 0, which gives false verdicts |
+| The same, but mark the slot as unusable | Every killed container would have a gap for its last 100 ms, though its records were all there |
+| Wipe only the hashed words | The ids of hashed actors, withheld ids and amendments hold secrets too. A range needs no list of places |
+
+Holding slots back takes room from the application, so a batch ends early once an eighth of the ring waits. Plans that hash nothing pay one test of a field for each record, in the agent's process.
+
+**What is left.** The records of the last moment before a kill, which were never read, and the application's own heap.
+
+**Tests.** The find reads the file of a running JVM. `KilledSegmentTest` kills at random, and demands every hash once.
