@@ -4,7 +4,7 @@ import { isOff, utc } from "./format.js";
 /** @type {Record<string, [word: string, tone: "good" | "bad" | "plain", meaning: string]>} */
 const STATES = {
   shadow: ["Shadow", "plain", "Its rule was a shadow rule, so it alerted nobody"],
-  muted: ["Muted", "plain", "Its group was muted, so it alerts nobody"],
+  muted: ["Muted", "plain", "Its group was muted when it came, so it alerted nobody"],
   resolved: ["Resolved", "good", "It is from before its group was resolved, so it alerts nobody"],
   waiting: ["Waiting", "plain", "It alerts unless a late match shows it to be a known bug"],
   regressed: ["Regressed", "bad", "Its group had been resolved"],
@@ -41,8 +41,11 @@ export function countsNote() {
   );
 }
 
-/** Why a report alerted nobody, or that it is a bug's return. @param {Violation} report */
-export function triage(report) {
+/** Why a report alerted nobody, or that it is a bug's return. @param {Violation} report @param {Group} [group] as it is now */
+export function triage(report, group) {
   const state = report.triage && STATES[report.triage];
+  if (state && report.triage === "muted" && group && group.mark?.state !== "muted") {
+    return html("span", {}, badge("Mute ended", "plain"), ` ${state[2]}`);
+  }
   return state && html("span", {}, badge(state[0], state[1]), ` ${state[2]}`);
 }

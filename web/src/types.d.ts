@@ -105,6 +105,7 @@ interface Gap {
   checkedLate?: Record<string, number>;
   suspects?: Violation[];
   incident?: string;
+  cause?: string;
 }
 
 /** The extent of all of one fault's gaps. Its head names the fault. */

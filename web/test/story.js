@@ -145,6 +145,67 @@ export function storyTests(given) {
     await page.close();
   });
 
+  test("a search's story is the same under its copied address", async () => {
+    const answers = { groups: [], reports: { reports: [] }, trace: story({}) };
+    const { page } = await open("reports?key=7", answers);
+    await page.getByRole("heading", { name: "No events of key 7" }).waitFor();
+
+    assert.equal(new URLSearchParams(page.url().split("?")[1]).get("to"), story({}).to);
+    await page.close();
+  });
+
+  test("a search says that its key ends with a space", async () => {
+    const answers = { groups: [], reports: { reports: [] }, trace: story({}) };
+    const { page } = await open("reports?key=7+", answers);
+    await page.getByRole("link", { name: "Search without it" }).click();
+
+    await page.getByRole("heading", { name: "No events of key 7", exact: true }).waitFor();
+    await page.close();
+  });
+
+  test("a page of a story has its own times, and Until takes a time as it is shown", async () => {
+    const events = [event(0, "Dock/1"), event(5000, "Dock/1")];
+    const trace = story({ events, matches: ["e0", "e5000"], next: "more" });
+    const { page } = await open("trace?actor=Dock/1", { trace });
+    await page.getByText("from 2027-01-04 10:00:00 to 2027-01-04 10:00:05").waitFor();
+    await page.getByLabel("Until").fill("2027-01-04 10:00:00");
+    await page.getByRole("button", { name: "Trace" }).click();
+
+    await page.waitForURL(/to=2027-01-04T10%3A00%3A00Z/);
+    await page.close();
+  });
+
+  test("a report of a missing event tells that it came late, and who was silent", async () => {
+    const owed = report(7, {
+      clauseText: "must be followed by any sends Ack(shipment: s) within 1s",
+      missing: "any sends Ack(shipment: s)",
+      settledAt: "2027-01-04T10:00:01Z",
+    });
+    const silence = { id: "g", rules: [], reason: "", cause: "node-silent", nodes: ["sim-1"] };
+    const gap = { ...silence, from: "2027-01-04T09:59:50Z", to: "2027-01-04T10:00:15Z" };
+    const ack = { ...event(15_002, "Payment/7"), message: "Ack" };
+    const { page } = await open("reports/r7", {
+      status: { now: "2027-01-04T11:00:00Z" },
+      "reports/r7": owed,
+      gaps: { changes: [{ gap }], next: 1, lineage: "l", more: false },
+      trace: (/** @type {URLSearchParams} */ query) =>
+        story(query.get("key") === "7" ? { events: [ack], matches: [ack.id] } : {}),
+    });
+
+    await page.getByText("was seen by 2027-01-04 10:00:01 UTC").waitFor();
+    await page.getByText(/Ack with 7 came 15(\.0)? s after the trigger/).waitFor();
+    await page.getByRole("link", { name: /sim-1 was silent for 25/ }).waitFor();
+    await page.close();
+  });
+
+  test("a report whose mute has ended says so", async () => {
+    const answers = { "reports/r7": report(7, { triage: "muted" }), groups: [{ id: "g" }] };
+    const { page } = await open("reports/r7", answers);
+
+    await page.getByText("Mute ended").waitFor();
+    await page.close();
+  });
+
   test("a key keeps its spaces, and cannot reorder the text around it", async () => {
     const trace = (/** @type {URLSearchParams} */ query) =>
       story({ events: query.get("key") === " \u202Eevil " ? [event(0, "Dock/\u202E1")] : [] });

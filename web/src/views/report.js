@@ -13,6 +13,7 @@ import {
   who,
 } from "../format.js";
 import { triage } from "../marks.js";
+import { aftermathPart, lacksLaterEvent } from "./aftermath.js";
 
 const FINDINGS_SHOWN = 8;
 
@@ -26,7 +27,18 @@ const ASSUMPTIONS = {
 
 /** @param {string} id @returns {View} */
 export function reportView(id) {
-  return chainView(async () => ({ report: await get(`reports/${id}`) }));
+  return chainView(async () => {
+    /** @type {Violation} */
+    const report = await get(`reports/${id}`);
+    return { report, group: report.triage === "muted" ? await groupOf(report) : undefined };
+  });
+}
+
+/** A report does not name its group. @param {Violation} report @returns {Promise<Group | undefined>} */
+async function groupOf({ rule, settledAt }) {
+  /** @type {Group[]} */
+  const groups = await get("groups", { rule, from: settledAt, to: settledAt });
+  return groups.length === 1 ? groups[0] : undefined;
 }
 
 /** @param {string} id @returns {View} */
@@ -54,15 +66,18 @@ function ifAbsent(failure) {
   }
 }
 
-/** @typedef {{report: Violation, gapId?: string}} Shown a suspect has a gap */
+/** @typedef {{report: Violation, gapId?: string, group?: Group}} Shown a suspect has a gap, and a muted report its group */
 
 /** @param {() => Promise<Shown>} load */
 function chainView(load) {
   let settled = false;
   let loadedAt = "";
+  /** @type {Shown | undefined} */
+  let shown;
   const exportTrouble = html("p", { class: "finding", role: "alert", hidden: "" });
   const heading = part((/** @type {Shown} */ shown) => drawHeading(shown, exportTrouble));
-  const rule = part((/** @type {Violation} */ report) => [drawRule(report)]);
+  const aftermath = aftermathPart();
+  const rule = part((/** @type {Shown} */ { report, group }) => [drawRule(report, group)]);
   const details = part((/** @type {ChainEvent[]} */ events) =>
     events.map((event) => drawEvent(event)),
   );
@@ -76,30 +91,41 @@ function chainView(load) {
   /** @type {View} */
   const view = {
     title: "Report",
-    element: html("div", {}, heading.element, exportTrouble, body),
+    element: html("div", {}, heading.element, aftermath.element, exportTrouble, body),
     async refresh(status) {
       // One of these changes with each deletion.
       const stored = `${status.reports} ${status.deletedThrough}`;
       if (settled && stored === loadedAt) {
+        await tellAftermath(status);
         return;
       }
-      const { report, gapId } = await load().catch((failure) => {
+      shown = await load().catch((failure) => {
         if (failure.cause === 404) {
-          heading.element.hidden = body.hidden = true;
+          heading.element.hidden = aftermath.element.hidden = body.hidden = true;
         }
         throw failure;
       });
+      const { report, gapId } = shown;
       loadedAt = stored;
       view.title = report.summary;
       heading.element.hidden = body.hidden = false;
       heading.update({ report, gapId });
-      rule.update(report);
+      aftermath.element.hidden = !lacksLaterEvent(report);
+      rule.update(shown);
       chain.update(report);
       // A report may still grow for a short while.
       settled = !gapId && millis(status.now) - millis(report.settledAt) > 60_000;
+      await tellAftermath(status);
     },
   };
   return view;
+
+  /** @param {Status} status */
+  async function tellAftermath(status) {
+    if (shown && !shown.gapId && lacksLaterEvent(shown.report)) {
+      await aftermath.load(shown.report, status);
+    }
+  }
 }
 
 /** @param {Shown} shown @param {HTMLElement} exportTrouble */
@@ -129,14 +155,16 @@ function drawHeading({ report, gapId }, exportTrouble) {
 }
 
 /** Whether the match was missing, concurrent or later. @param {Violation} report */
-function findings({ missing, matches, events }) {
+function findings(report) {
+  const { missing, matches, events, settledAt } = report;
+  const until = lacksLaterEvent(report) ? ` by ${utc(settledAt)} UTC` : "";
   return missing && matches.length === 0
-    ? ["No event that fits the clause was seen."]
+    ? [`No event that fits the clause was seen${until}.`]
     : events.flatMap((event) => event.standing?.text ?? []).slice(0, FINDINGS_SHOWN);
 }
 
-/** @param {Violation} report */
-function drawRule(report) {
+/** @param {Violation} report @param {Group} [group] */
+function drawRule(report, group) {
   const delay = report.acknowledgedAt && millis(report.acknowledgedAt) - millis(report.settledAt);
   const variables = Object.entries(report.bindings).map(([name, bound]) =>
     html(
@@ -155,7 +183,7 @@ function drawRule(report) {
       Reported: typeof delay === "number" && `${duration(delay)} later`,
       Assumes: report.assumptions?.map((name) => ASSUMPTIONS[name] ?? name).join("; "),
       Losses: report.noLossDiscounted === true && "The history discounted none",
-      Triage: triage(report),
+      Triage: triage(report, group),
       Id: html("a", { href: location.hash, title: "Permanent link" }, html("code", {}, report.id)),
     }),
   );

@@ -52,7 +52,10 @@ export function reportsView(search) {
   ]);
   const listingKey = search.key ? gapsListing(search.key) : async () => [];
   const subject = storyQuery(search);
-  const story = subject && storyPart(subject);
+  // A key's or an actor's latest events are soon others, so a copied link needs the story's end.
+  const pin = (/** @type {Story} */ { to }) =>
+    history.replaceState(history.state, "", reportsAddress({ to, ...search }));
+  const story = subject && storyPart(subject, pin);
   const fallback = html("div", { hidden: "" }, story?.element);
   const held = holder(results.element);
   /** @type {Status | undefined} */
@@ -94,7 +97,11 @@ export function reportsView(search) {
     const news = added > 0 && !searching ? plural(added, "new report") : "what has changed";
     held.offer(shownAt && latest !== shown ? news : "", () => {
       results.update(found);
+      const hadStory = !fallback.hidden;
       fallback.hidden = found.page.reports.length > 0 || found.mistake !== "";
+      if (story && hadStory && fallback.hidden) {
+        history.replaceState(history.state, "", reportsAddress(search));
+      }
       if (!shownAt && searching) {
         focusList(results.element);
       }
@@ -268,6 +275,22 @@ function hops({ shape }) {
   return shape.filter((hop, at) => at === shape.length - 1 || !hop.includes(" receives "));
 }
 
+/** A pasted key often has a space at its end, which counts. @param {Record<string, string>} search */
+function spaceHint(search) {
+  const name = ["key", "actor"].find((it) => search[it] !== search[it]?.trim());
+  const trimmed = name && reportsAddress({ ...search, [name]: search[name]?.trim() ?? "" });
+  return (
+    trimmed &&
+    html(
+      "span",
+      {},
+      `The ${name} begins or ends with a space. `,
+      html("a", { href: trimmed }, "Search without it"),
+      ". ",
+    )
+  );
+}
+
 /** @param {Results} found @param {Record<string, string>} search */
 function drawList({ page, mistake }, search) {
   const searching = Object.keys(search).length > 0;
@@ -280,7 +303,7 @@ function drawList({ page, mistake }, search) {
       mistake
         ? note(mistake)
         : note(
-            whole,
+            spaceHint(search) || whole,
             html("a", { href: "#/coverage" }, "Coverage"),
             " shows what has been checked.",
           ),

@@ -79,9 +79,16 @@ function form(query) {
   function submit(event) {
     event.preventDefault();
     const given = [...element.querySelectorAll("input")].filter(typedInto);
-    go(storyAddress(Object.fromEntries(given.map((it) => [it.name, typedInto(it)]))));
+    go(storyAddress(Object.fromEntries(given.map((it) => [it.name, asParameter(it)]))));
   }
   return element;
+}
+
+/** A time may be typed as the page shows it. @param {HTMLInputElement} input */
+function asParameter(input) {
+  const shown = /^(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d:\d\d(?:\.\d+)?)(?: UTC)?$/;
+  const isTime = input.name === "from" || input.name === "to";
+  return isTime ? typedInto(input).replace(shown, "$1T$2Z") : typedInto(input);
 }
 
 /**
@@ -141,6 +148,7 @@ function draw(story, query) {
     html("h1", {}, `${story.events.length > 0 ? "Events" : "No events"} of ${subject}`),
     note(
       `From ${utc(story.from)} to ${utc(story.to)} UTC. `,
+      (story.next || query.page) && pageSpan(story),
       story.recordsFrom
         ? `Records reach back to ${utc(story.recordsFrom)}.`
         : "The monitors keep no records.",
@@ -157,6 +165,16 @@ function draw(story, query) {
     drawEvents(story, whole, subject),
     older(story, whole),
   ];
+}
+
+/** @param {Story} story */
+function pageSpan({ events, matches }) {
+  const times = events
+    .filter(({ id }) => matches.includes(id))
+    .map(({ time }) => time)
+    .toSorted((a, b) => millis(a) - millis(b));
+  const [first, last] = [times[0], times.at(-1)];
+  return first && last && `This page has those from ${utc(first)} to ${utc(last)}. `;
 }
 
 /** The next page, or else the records before the story's time. @param {Story} story @param {Record<string, string>} query */

@@ -142,8 +142,19 @@ final class ReportText {
             : listed(gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
     page.fact("key ranges", listed(gap.keyRanges()));
     page.fact("since", checkedLate(gap));
-    page.fact("suspects", gap.suspects().isEmpty() ? null : gap.suspects().size());
+    page.fact("suspects", gap.suspects().isEmpty() ? null : suspectsByRule(gap));
     return page.text.toString();
+  }
+
+  /** An incident's heading has the suspects of all its parts, which may be of other rules. */
+  private static String suspectsByRule(Gap gap) {
+    Map<String, Integer> counts = new TreeMap<>();
+    gap.suspects().forEach(suspect -> counts.merge(suspect.rule(), 1, Integer::sum));
+    return counts.keySet().equals(Set.copyOf(gap.rules())) && counts.size() == 1
+        ? String.valueOf(gap.suspects().size())
+        : counts.entrySet().stream()
+            .map(it -> it.getValue() + " of " + it.getKey())
+            .collect(Collectors.joining(", "));
   }
 
   private static @Nullable String checkedLate(Gap gap) {

@@ -1,5 +1,6 @@
 package io.causeline.engine.chain;
 
+import java.util.ArrayList;
 import io.causeline.report.Event;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
@@ -12,12 +13,20 @@ import java.util.stream.Collectors;
 public final class Summary {
   private Summary() {}
 
-  /** {@code stepsRanOut} is whether a step window, and not time, ended the wait. */
-  public static String of(Event trigger, Clause clause, List<Event> matches, boolean stepsRanOut) {
+  /**
+   * For a report or a suspect.
+   *
+   * @param stepsRanOut whether a step window, and not time, ended the wait
+   * @param violated false for a suspect, whose matches may count after all
+   */
+  public static String of(
+      Event trigger, Clause clause, List<Event> matches, boolean stepsRanOut, boolean violated) {
     String subject = sentence(trigger);
     subject = subject.substring(0, 1).toUpperCase(Locale.ROOT) + subject.substring(1);
     if (clause.isNever()) {
       return subject + ", which must never happen";
+    } else if (clause.needsMatch() && !violated && !matches.isEmpty()) {
+      return subject + inDoubt(clause);
     }
     return subject + (clause.negated() ? forbidden(clause, matches) : missing(clause, stepsRanOut));
   }
@@ -37,15 +46,39 @@ public final class Summary {
     };
   }
 
+  private static String inDoubt(Clause clause) {
+    List<String> limits = new ArrayList<>();
+    if (clause.withinSteps() != Clause.NONE) {
+      limits.add(steps(clause));
+    }
+    if (clause.withinMicros() != Clause.NONE) {
+      limits.add(duration(clause.withinMicros()));
+    }
+    String relation =
+        switch (clause.relation()) {
+          case PRECEDED_BY -> " came before it";
+          case CAUSED_BY -> " caused it";
+          case FOLLOWED_BY, CONCURRENT_WITH -> " followed";
+          case CAUSES -> " came of it";
+        };
+    return ", and it is in doubt whether "
+        + (clause.count() == 1 ? "the " + target(clause) : clause.count() + " of " + target(clause))
+        + relation
+        + (clause.through().isEmpty() ? "" : " by the allowed path")
+        + (limits.isEmpty() ? "" : " within " + String.join(" and ", limits))
+        + (clause.unless() == null ? "" : ", with nothing between that undoes it");
+  }
+
+  private static String steps(Clause clause) {
+    return clause.withinSteps() + (clause.withinSteps() == 1 ? " step" : " steps");
+  }
+
   private static String missing(Clause clause, boolean stepsRanOut) {
     String none =
         (clause.count() == 1 ? "no " : "fewer than " + clause.count() + " ") + target(clause);
     String time =
         clause.withinMicros() == Clause.NONE ? "" : " within " + duration(clause.withinMicros());
-    String window =
-        stepsRanOut
-            ? " within " + clause.withinSteps() + (clause.withinSteps() == 1 ? " step" : " steps")
-            : time;
+    String window = stepsRanOut ? " within " + steps(clause) : time;
     String way = clause.through().isEmpty() ? "" : " by the allowed path";
     return switch (clause.relation()) {
       case PRECEDED_BY -> " with " + none + " before it" + way + window;
