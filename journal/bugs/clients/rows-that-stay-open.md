@@ -5,7 +5,7 @@
 | Id | How it shows | Why it is open |
 |---|---|---|
 | tell-7b | `gate` passes although a JVM with no `JAVA_TOOL_OPTIONS` broke a rule | [It is fixed](../gate/tell-7b-jvm-with-no-agent.md) |
-| history-1d | A change with no `Causeline-Basis` waits in a proxy, and then undoes a later one | No monitor can fix it: the bytes and their time of arrival are those of a new request. Demanding the header would break every plain client of 0.6.0 |
+| history-1d | A change with no `Causeline-Basis` waits in a proxy, and then undoes a later one | [It is fixed](../ledger/history-1d-change-with-no-basis.md) |
 | connectors-17b | `rules apply --strict` passes a misspelt declaration whose kind was seen under an earlier text. It can also refuse a supertype whose name is near a known class's | [It is fixed](../rules/misspelt-class.md#connectors-17b) |
 
 | Doubt | Why it is no bug |

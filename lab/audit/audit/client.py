@@ -14,6 +14,8 @@ HTTP_PORT_OFFSET = 3
 
 
 class Client:
+    basis = 0
+
     def __init__(self, monitor: str, credentials: Path | None, timeout: float) -> None:
         host, port = monitor.rsplit(":", 1)
         http_port = int(port) + HTTP_PORT_OFFSET
@@ -27,12 +29,18 @@ class Client:
 
     def call(self, path: str, body: Json | None = None) -> tuple[int, Json]:
         """GETs, or POSTs the body. With NO_ANSWER, a change may or may not have been made."""
+        headers = {"Content-Type": "application/json"}
+        if body is not None:
+            status, answer = self.call("outage" if path == "monitors/recover" else "basis")
+            # With no answer the change is still sent, so that it meets the fault.
+            self.basis = answer["number"] if status == 200 else self.basis
+            headers["Causeline-Basis"] = str(self.basis)
         try:
             self.connection.request(
                 "GET" if body is None else "POST",
                 "/api/v1/" + path,
                 None if body is None else json.dumps(body),
-                {"Content-Type": "application/json"},
+                headers,
             )
             response = self.connection.getresponse()
             return response.status, json.loads(response.read() or "{}", parse_float=exact)

@@ -13,10 +13,27 @@ Answer = tuple[int, Any]  # The status, or 0 if none came, and the parsed body.
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+BASIS = "Causeline-Basis"
+
+
+def source_of_basis(path: str) -> str:
+    """The path that gives the number which a change's header must hold."""
+    return "outage" if path.endswith("monitors/recover") else "basis"
+
+
+def change_headers(url: str, timeout: float = 15) -> dict[str, str]:
+    """For a change to a monitor's URL. If that gives no basis, the change is sent with an old one."""
+    root, api, path = url.partition("/api/v1/")
+    status, text = http(root + api + source_of_basis(path), timeout=timeout) if api else (0, "")
+    number = json.loads(text)["number"] if status == 200 else 0
+    return {"Content-Type": "application/json", BASIS: str(number)}
+
+
 def http(url: str, body: object = None, timeout: float = 5) -> tuple[int, str]:
     """The status and the text at any URL. The status is 0 if nothing answered."""
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+    headers = {} if body is None else change_headers(url, timeout)
+    request = urllib.request.Request(url, data, headers)
     try:
         with OPENER.open(request, timeout=timeout) as answer:
             return answer.status, answer.read().decode()
@@ -40,6 +57,7 @@ class Client:
         self, monitor: int, host: str, port: int, tls: ssl.SSLContext | None, timeout: float
     ) -> None:
         self.monitor = monitor
+        self.latest_basis = 0
         self.link = (
             HTTPSConnection(host, port, timeout=timeout, context=tls)
             if tls
@@ -51,18 +69,29 @@ class Client:
         if self.link.sock:
             self.link.sock.settimeout(timeout)
 
-    def call(self, path: str, body: object = None, reconnect: bool = False) -> Answer:
+    def basis(self, path: str = "") -> int:
+        """If the monitor gives none, the change is still sent, with the last one that it gave."""
+        status, answer = self.call(source_of_basis(path), reconnect=True)
+        self.latest_basis = answer["number"] if status == 200 else self.latest_basis
+        return self.latest_basis
+
+    def call(
+        self, path: str, body: object = None, reconnect: bool = False, basis: int | None = None
+    ) -> Answer:
         """A POST if there is a body. `reconnect` repeats it if the open connection had broken."""
-        was_open = self.link.sock is not None
         method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
+        headers = {"Content-Type": "application/json"}
+        if body is not None:
+            headers[BASIS] = str(self.basis(path) if basis is None else basis)
+        was_open = self.link.sock is not None
         try:
-            self.link.request(method, "/api/v1/" + path, text, {"Content-Type": "application/json"})
+            self.link.request(method, "/api/v1/" + path, text, headers)
             answer = self.link.getresponse()
             return answer.status, json.loads(answer.read() or "{}")
         except (OSError, HTTPException, ValueError) as failure:
             self.close()
             if reconnect and was_open and not isinstance(failure, TimeoutError):
-                return self.call(path, body)
+                return self.call(path, body, basis=basis)
             return 0, {"error": repr(failure)}
 
     def close(self) -> None:

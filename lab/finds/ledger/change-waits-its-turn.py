@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A plain change waits behind a slow read on its connection, while a later change is acknowledged.
+"""A change waits behind a slow read on its connection, while a later change is acknowledged.
 
 It must not undo that one. With CONTROL=1 it has a connection of its own, and does not wait.
 """
@@ -20,6 +20,7 @@ with FaultyCluster(network=True) as c:
     read = "GET /api/v1/changes?waitMs=4000 HTTP/1.1\r\nHost: monitor\r\n\r\n"
     change = (
         "POST /api/v1/switches HTTP/1.1\r\nHost: monitor\r\nContent-Type: application/json\r\n"
+        f"Causeline-Basis: {c.client(0).basis()}\r\n"
         f"Connection: close\r\nContent-Length: {len(off)}\r\n\r\n{off}"
     )
     with c.tls.wrap_socket(socket.create_connection((c.host(0), c.port(0) + 3), 30)) as link:

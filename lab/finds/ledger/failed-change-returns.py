@@ -29,11 +29,12 @@ with FaultyCluster(network=how == "cut") as c:
     others = [i for i in c.members if i != victim]
     operator = c.client(victim, timeout=12)
     assert operator.call("rules", rules("first"))[0] == 200
+    basis = operator.basis()
     c.pause(victim) if how == "pause" else c.cut([victim], others)
     if not CONTROL:
         say(
             "the faulty monitor is asked to install `second`:",
-            *operator.call("rules", rules("second")),
+            *operator.call("rules", rules("second"), basis=basis),
         )
     operator.close()
     for name in ("second", "third"):

@@ -13,6 +13,7 @@ import time
 import urllib.error
 import urllib.request
 
+from harness.api import change_headers
 from harness.script import CONTROL, PORT, say
 from harness.setups.upkeep import Rig
 
@@ -27,8 +28,8 @@ RULE = """rule noted {
 def remove(name):
     address = f"http://127.0.0.1:{PORT + 3}/api/v1/monitors/remove"
     body = json.dumps({"name": name}).encode()
-    request = urllib.request.Request(address, body, {"Content-Type": "application/json"})
     for _ in range(20):
+        request = urllib.request.Request(address, body, change_headers(address))
         try:
             urllib.request.urlopen(request, timeout=20).close()
             return say("removed", name)

@@ -8,7 +8,7 @@ import time
 from http.client import HTTPConnection
 
 sys.dont_write_bytecode = True
-from harness.api import http
+from harness.api import change_headers, http
 from harness.script import CONTROL
 from harness.setups.till import PAID, TillRun
 
@@ -44,10 +44,11 @@ with TillRun() as run:
         connection = HTTPConnection(run.url(paused).removeprefix("http://"), timeout=3)
         connection.request("GET", "/api/v1/ready")
         connection.getresponse().read()
+        headers = change_headers(f"{run.url(paused)}/api/v1/{path}")
         run.pause(run.pid(paused))
         if not CONTROL:
             connection.request(
-                "POST", f"/api/v1/{path}", json.dumps(first), {"Content-Type": "application/json"}
+                "POST", f"/api/v1/{path}", json.dumps(first), headers
             )
             try:
                 connection.getresponse()

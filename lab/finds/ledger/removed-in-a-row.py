@@ -14,6 +14,7 @@ import time
 import urllib.error
 import urllib.request
 
+from harness.api import change_headers
 from harness.script import CONTROL, PORT, say
 from harness.setups.upkeep import Rig
 
@@ -28,9 +29,9 @@ RULE = """rule noted {
 def remove(name):
     address = f"http://127.0.0.1:{PORT + 3}/api/v1/monitors/remove"
     body = json.dumps({"name": name}).encode()
-    request = urllib.request.Request(address, body, {"Content-Type": "application/json"})
     # A client that has waited for `steady` must not be refused.
     for _ in range(1 if CONTROL else 20):
+        request = urllib.request.Request(address, body, change_headers(address))
         try:
             urllib.request.urlopen(request, timeout=20).close()
             return say("removed", name)

@@ -15,10 +15,11 @@ from harness.script import CONTROL, PORT, say
 from harness.setups.upkeep import PAID, ROLES, SecureRig
 
 
-def call(context, session, method, path):
+def call(context, session, method, path, basis=0):
     """Makes a new connection. Returns the answer's first line and the session."""
     request = (
         f"{method} /api/v1/{path} HTTP/1.1\r\nHost: 127.0.0.1:{PORT + 3}\r\n"
+        f"Causeline-Basis: {basis}\r\n"
         "Content-Type: application/json\r\nContent-Length: 2\r\nConnection: close\r\n\r\n{}"
     )
     try:
@@ -44,7 +45,7 @@ with SecureRig() as rig:
     time.sleep(10)
     rig.require_ready()
     say("every folder is from a new authority, and the monitors accept it")
-    answer, session = call(old, None if CONTROL else session, "POST", "rules/clear")
+    answer, session = call(old, None if CONTROL else session, "POST", "rules/clear", rig.client(0).basis())
     say("the old admin's `rules clear`:", answer)
     changed = "paid" not in rig.run("rules", "show", quiet=True).text
 print(f"{int(changed)} of 1 changes by the replaced authority's admin took effect")

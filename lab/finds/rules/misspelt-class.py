@@ -82,12 +82,13 @@ with ProgramRun(rules(), "Quay.java") as run:
     if reported("cleared") or "Clear" not in reasons("cleared") or "Seize" not in reasons("seized"):
         faults.append("a class that is not deployed yet has no gap")
 
+    print("before the second service:", "; ".join(faults) or "all is right")
     run.class_path = javac(libraries(), run.work / "customs", SOURCES / "Customs.java")
     run.start("customs", "Customs").process.wait()
     run.causeline("rules", "apply", run.file("more.rules", rules() + STAMPED))
     time.sleep(5)
     quay.tell("paid late")
-    wait_for(lambda: len(run.read("reports", "--key", "late")) >= 2, 12)
+    wait_for(lambda: sum(it["bindings"].get("k") == "late" for it in run.read("reports")) >= 2, 12)
     reports, gaps = run.read("reports"), run.read("gaps")
     if len(reported("seized")) != 1 or any("seized" in it["rules"] and not it["to"] for it in gaps):
         faults.append("a later deploy does not work")

@@ -12,6 +12,7 @@ import time
 import urllib.request
 
 sys.dont_write_bytecode = True
+from harness.api import change_headers
 from harness.processes import send_signal
 from harness.reports import reported
 from harness.script import CONTROL, give_up
@@ -49,7 +50,7 @@ with FleetRun(BEFORE) as run:
     body = json.dumps({"name": "both.rules", "text": BEFORE + ADDED}).encode()
     address = f"http://127.0.0.1:{run.api_port(0)}/api/v1/rules"
     urllib.request.urlopen(
-        urllib.request.Request(address, body, {"Content-Type": "application/json"})
+        urllib.request.Request(address, body, change_headers(address))
     )
     time.sleep(0.7)
     # Release is each entity's fifth step after Book: too late for one rule, and fine for the other.

@@ -15,6 +15,7 @@ import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+from harness.api import change_headers
 from harness.script import CONTROL, PORT, instant, say, wait_for
 from harness.setups.upkeep import PAID, Rig
 
@@ -39,8 +40,8 @@ def switch_off(name):
         return
     body = json.dumps({"scope": "rule", "name": name, "on": False}).encode()
     address = f"http://127.0.0.1:{PORT + 3}/api/v1/switches"
-    request = urllib.request.Request(address, body, {"Content-Type": "application/json"})
     while True:
+        request = urllib.request.Request(address, body, change_headers(address))
         try:
             urllib.request.urlopen(request, timeout=15).close()
             return

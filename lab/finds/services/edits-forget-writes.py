@@ -11,6 +11,7 @@ import time
 import urllib.request
 
 sys.dont_write_bytecode = True
+from harness.api import change_headers
 from harness import stores
 from harness.reports import reported
 from harness.script import CONTROL, give_up
@@ -37,7 +38,7 @@ def each(program, message, rest):
 def apply(run, text):
     body = json.dumps({"name": "case.rules", "text": text}).encode()
     address = f"http://127.0.0.1:{run.api_port(0)}/api/v1/rules"
-    request = urllib.request.Request(address, body, {"Content-Type": "application/json"})
+    request = urllib.request.Request(address, body, change_headers(address))
     urllib.request.urlopen(request, timeout=20).close()
 
 

@@ -29,7 +29,6 @@ public final class ApiServer implements AutoCloseable {
             config.listen(),
             credentials,
             pages::origins,
-            backend.ledger()::known,
             routes -> {
               routes.beforeMatched(KnownParameters.ROOT + "*", KnownParameters::require);
               new ReadRoutes(backend, pages).addTo(routes);

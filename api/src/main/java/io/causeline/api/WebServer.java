@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Known;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.security.RenewedCredentials;
@@ -49,16 +48,6 @@ final class WebServer {
       @Nullable RenewedCredentials credentials,
       Supplier<List<String>> otherPages,
       Consumer<RoutesConfig> paths) {
-    return start(listen, credentials, otherPages, () -> Known.NOTHING, paths);
-  }
-
-  /** For paths that change something, and so ask {@link ArrivalPort}. */
-  static Javalin start(
-      InetSocketAddress listen,
-      @Nullable RenewedCredentials credentials,
-      Supplier<List<String>> otherPages,
-      Supplier<Known> known,
-      Consumer<RoutesConfig> paths) {
     try {
       return Javalin.create(
               setup -> {
@@ -70,9 +59,8 @@ final class WebServer {
                 setup.staticFiles.add("/web");
                 setup.jetty.modifyServer(jetty -> jetty.setErrorHandler(WebServer::answerUnread));
                 setup.jetty.addConnector(
-                    (jetty, http) -> connector(jetty, http, listen, credentials, known));
+                    (jetty, http) -> connector(jetty, http, listen, credentials));
                 setup.routes.before(new Guard(listen.getHostString(), credentials, otherPages));
-                setup.routes.after(ArrivalPort::beforeAnswer);
                 answerFailures(setup.routes);
                 paths.accept(setup.routes);
               })
@@ -114,8 +102,7 @@ final class WebServer {
       Server jetty,
       HttpConfiguration http,
       InetSocketAddress listen,
-      @Nullable RenewedCredentials credentials,
-      Supplier<Known> known) {
+      @Nullable RenewedCredentials credentials) {
     SslContextFactory.Server tls = null;
     if (credentials != null) {
       tls = new SslContextFactory.Server();
@@ -126,9 +113,10 @@ final class WebServer {
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
     var connector =
-        new ArrivalPort(
+        new ServerConnector(
             jetty,
-            known,
+            1,
+            1,
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
     connector.setHost(listen.getHostString());
     connector.setPort(listen.getPort());

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,7 +11,6 @@ import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
-import io.causeline.ledger.Known;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.OvertakenException;
@@ -90,14 +90,8 @@ final class WriteRoutes {
     routes.post(
         "/api/v1/monitors/recover",
         http -> {
-          Known known = ArrivalPort.knownBefore(http);
-          long[] outage = basis(http, 1);
-          List<String> lost = body(http, Requests.Recover.class).lost();
-          answer(
-              http,
-              outage == null
-                  ? ledger.recoverWithout(lost, known)
-                  : ledger.recoverWithout(lost, outage[0]));
+          long outage = numbers(http, "outage", Set.of(1))[0];
+          answer(http, ledger.recoverWithout(body(http, Requests.Recover.class).lost(), outage));
         });
   }
 
@@ -154,30 +148,31 @@ final class WriteRoutes {
     routes.post(
         "/api/v1/" + path,
         http -> {
-          // Taken before the body is read, which may take any time.
-          long known = ArrivalPort.knownBefore(http).change();
-          long[] named = basis(http, 3);
+          long[] named = numbers(http, "basis", Set.of(1, 3));
           Basis basis =
-              named == null
-                  ? new Basis(ThreadLocalRandom.current().nextLong(), known, known)
+              named.length == 1
+                  ? new Basis(ThreadLocalRandom.current().nextLong(), named[0], named[0])
                   : new Basis(named[0], named[1], named[2]);
           try {
             answer(http, request.carryOut(http, body(http, type), ledger.changes(basis)));
           } catch (OvertakenException e) {
-            // If the client named no basis, it may be only this monitor that is behind.
-            throw new Refusal(named == null ? 503 : 409, String.valueOf(e.getMessage()));
+            throw new Refusal(409, String.valueOf(e.getMessage()));
           }
         });
   }
 
-  private static long @Nullable [] basis(Context http, int count) {
+  /** Without the header, a request that was delayed on its way could not be told from a new one. */
+  private static long[] numbers(Context http, String source, Set<Integer> counts) {
     String header = http.header(Requests.BASIS);
     if (header == null) {
-      return null;
+      throw new Refusal(
+          428,
+          "a change needs the header %s, with the number that GET /api/v1/%s gave just before"
+              .formatted(Requests.BASIS, source));
     }
     try {
       long[] numbers = Stream.of(header.split(" ")).mapToLong(Long::parseLong).toArray();
-      if (numbers.length != count) {
+      if (!counts.contains(numbers.length)) {
         throw new NumberFormatException();
       }
       return numbers;

@@ -32,35 +32,49 @@ class LateRequestTest {
   @TempDir Path dir;
 
   @Test
-  void aPlainRequestThatHadReachedTheMonitorDoesNotUndoALaterChange() throws Exception {
+  void aRequestThatHadReachedTheMonitorDoesNotUndoALaterChange() throws Exception {
     try (TestMonitor monitor = new TestMonitor(dir);
         ApiServer server = monitor.serve();
         Socket slow = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
-      BufferedReader answers = sendHead(slow, "Expect: 100-continue");
+      BufferedReader answers = sendHead(slow, basisOf(monitor) + "\r\nExpect: 100-continue");
       assertThat(answers.readLine()).contains("100");
       answers.readLine();
       new ApiClient(List.of("127.0.0.1:" + server.port()), null).setSwitch(FLEET, true);
 
       slow.getOutputStream().write(OFF.getBytes(UTF_8));
 
-      assertThat(answers.readLine()).contains("503");
+      assertThat(answers.readLine()).contains("409");
       assertThat(monitor.ledger().view().fleetOff()).isFalse();
     }
   }
 
   @Test
-  void norDoesOneThatWaitsBehindAnotherOnItsConnection() throws Exception {
+  void aChangeWithNoBasisIsRefusedSinceItCouldBeOfAnyAge() throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve();
+        Socket plain = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      BufferedReader answers = sendHead(plain, "Connection: close");
+      plain.getOutputStream().write(OFF.getBytes(UTF_8));
+
+      assertThat(answers.readLine()).contains("428");
+      assertThat(answers.lines()).anyMatch(line -> line.contains("GET /api/v1/basis"));
+      assertThat(monitor.ledger().view().fleetOff()).isFalse();
+    }
+  }
+
+  @Test
+  void oneThatWaitsBehindAnotherOnItsConnectionUndoesNothing() throws Exception {
     try (TestMonitor monitor = new TestMonitor(dir);
         ApiServer server = monitor.serve();
         Socket slow = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
       slow.getOutputStream().write(WAITING_READ.getBytes(UTF_8));
-      BufferedReader answers = sendHead(slow, "Connection: close");
+      BufferedReader answers = sendHead(slow, basisOf(monitor) + "\r\nConnection: close");
       slow.getOutputStream().write(OFF.getBytes(UTF_8));
 
       new ApiClient(List.of("127.0.0.1:" + server.port()), null).setSwitch(FLEET, true);
       monitor.store(Samples.reports(0, 1, "wakes the read"));
 
-      assertThat(answers.lines()).anyMatch(line -> line.contains("HTTP/1.1 503"));
+      assertThat(answers.lines()).anyMatch(line -> line.contains("HTTP/1.1 409"));
       assertThat(monitor.ledger().view().fleetOff()).isFalse();
     }
   }
@@ -76,7 +90,8 @@ class LateRequestTest {
 
       for (Connection client : List.of(one, one, other, one, other)) {
         on = !on;
-        var change = new Connection.Post(new Requests.SetSwitch(Switch.Scope.FLEET, "", on), null);
+        String basis = Long.toString(monitor.ledger().latestChange());
+        var change = new Connection.Post(new Requests.SetSwitch(Switch.Scope.FLEET, "", on), basis);
         client.ask(at, "/api/v1/switches", change, Duration.ofMinutes(1));
         assertThat(monitor.ledger().view().fleetOff()).isEqualTo(!on);
       }
@@ -113,6 +128,10 @@ class LateRequestTest {
     } finally {
       relay.stop(0);
     }
+  }
+
+  private static String basisOf(TestMonitor monitor) {
+    return Requests.BASIS + ": " + monitor.ledger().latestChange();
   }
 
   private static void passOn(HttpExchange http, int port, String basis) throws IOException {

@@ -160,10 +160,15 @@ class OtherUserIT {
     }
   }
 
+  private static long latestChange() throws Exception {
+    String answer = talk(0, monitor.httpPort(), "GET /api/v1/basis HTTP/1.0\r\n\r\n", 20).succeeded();
+    return Long.parseLong(answer.substring(answer.lastIndexOf(':')).replaceAll("\\D", ""));
+  }
+
   private static String ask(int user, String method, String path, String body) throws Exception {
     String request =
-        "%s %s HTTP/1.0\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(method, path, body.length(), body);
+        "%s %s HTTP/1.0\r\nCauseline-Basis: %d\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(method, path, latestChange(), body.length(), body);
     return talk(user, monitor.httpPort(), request, 20).succeeded();
   }
 

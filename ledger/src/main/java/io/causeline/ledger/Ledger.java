@@ -109,9 +109,6 @@ public interface Ledger extends Changes, AutoCloseable {
   /** The number of the latest change, for a {@link Basis}. It blocks as a read does. */
   long latestChange();
 
-  /** It does not block, and may be behind the cluster. */
-  Known known();
-
   /** Gives the installed rules their clauses' names, if this text is still the one installed. */
   CompletableFuture<Void> nameClauses(String text, List<StoredRules.Definition> rules);
 
@@ -177,9 +174,6 @@ public interface Ledger extends Changes, AutoCloseable {
    * disks are lost for good. Reports that only they held are lost with them.
    */
   CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage);
-
-  /** The same, for a request that names no outage, and came when this was known. */
-  CompletableFuture<Void> recoverWithout(List<String> lostMonitors, Known known);
 
   @Override
   void close();

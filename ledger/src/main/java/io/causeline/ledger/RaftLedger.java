@@ -2,7 +2,6 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.membership.Membership;
 import io.causeline.ledger.membership.Observer;
-import io.causeline.ledger.membership.Pauses;
 import io.causeline.ledger.membership.Removals;
 import io.causeline.ledger.membership.Supervisor;
 import io.causeline.ledger.membership.Voter;
@@ -87,7 +86,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final Observer observer;
   private final Supervisor supervisor;
   private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime);
-  private final Pauses pauses = new Pauses(System::nanoTime);
 
   /** The instance that has seen a write of its own come back, and so has caught up. */
   private @Nullable RaftInstance provenInstance;
@@ -262,12 +260,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public Known known() {
-    Store.Summary stored = latest.get();
-    return new Known(stored == null ? -1 : stored.lastChange(), supervisor.outageOrZero());
-  }
-
-  @Override
   public CompletableFuture<Void> nameClauses(String text, List<StoredRules.Definition> rules) {
     return write(new Command.NameClauses(text, rules));
   }
@@ -348,15 +340,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage) {
     return CompletableFuture.runAsync(
         () -> supervisor.consentTo(lostMonitors, outage), supervision);
-  }
-
-  @Override
-  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, Known known) {
-    // A paused monitor may have missed the end of one outage and the start of the next.
-    return pauses.waking()
-        ? CompletableFuture.failedFuture(
-            new UnavailableException("this monitor has just been paused; ask again"))
-        : recoverWithout(lostMonitors, known.outage());
   }
 
   @Override
@@ -590,7 +573,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       readyAtNanos = System.nanoTime();
       tellRoom(voters);
     }
-    pauses.tick();
     String before = view().health().problem();
     if (!Objects.equals(problem, before)) {
       LOG.info("{}", problem == null ? "the ledger is ready" : problem);

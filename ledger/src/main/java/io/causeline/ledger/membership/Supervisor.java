@@ -167,14 +167,9 @@ public final class Supervisor implements AutoCloseable {
     return leadWatch;
   }
 
-  public long outageOrZero() {
-    long current = outage;
-    return problem() == null ? 0 : current;
-  }
-
   public long outage() {
-    long current = outageOrZero();
-    if (current == 0) {
+    long current = outage;
+    if (current == 0 || problem() == null) {
       throw new RefusedException(
           "the cluster has a majority and needs no recovery; remove or replace a lost monitor");
     }

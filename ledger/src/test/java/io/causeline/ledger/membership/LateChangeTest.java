@@ -47,7 +47,7 @@ class LateChangeTest {
       assertThat(ledger.view().nodesOff()).containsOnly("a", "c");
       assertThat(ledger.view().fleetOff()).isTrue();
 
-      long known = ledger.known().change();
+      long known = ledger.latestChange();
       ledger.changes(new Basis(5, known, known)).switchFleet(true).get();
       first.switchFleet(false).get();
       assertThat(ledger.view().fleetOff()).as("the repeat changes nothing").isFalse();
@@ -86,21 +86,5 @@ class LateChangeTest {
           .hasMessageContaining("has been heard");
       assertThat(ledger.view().roster()).map(NodeState::status).containsOnly(NodeState.Status.LIVE);
     }
-  }
-
-  @Test
-  void aMonitorKnowsForTwoSecondsThatItWasPaused() {
-    AtomicLong nanos = new AtomicLong();
-    Pauses pauses = new Pauses(nanos::get);
-    assertThat(pauses.waking()).isFalse();
-
-    nanos.addAndGet(20_000_000_000L);
-    for (int step = 0; step < 20; step++) {
-      assertThat(pauses.waking()).isTrue();
-      pauses.tick();
-      nanos.addAndGet(100_000_000);
-    }
-
-    assertThat(pauses.waking()).isFalse();
   }
 }

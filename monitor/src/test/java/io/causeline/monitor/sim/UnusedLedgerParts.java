@@ -3,7 +3,6 @@ package io.causeline.monitor.sim;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
-import io.causeline.ledger.Known;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
@@ -116,11 +115,6 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, Known known) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage) {
     throw new UnsupportedOperationException();
   }
@@ -152,11 +146,6 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public long latestChange() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Known known() {
     throw new UnsupportedOperationException();
   }
 
