@@ -15,6 +15,19 @@ tests:
           - exp_labels: {rule: paid, severity: page}
             exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
 
+  - name: a report that assumes little pages too, beside a larger count of others
+    interval: 15s
+    input_series:
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="nothing"}', values: "9x80"}
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="little"}', values: "0x60 1x20"}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: CauselineViolation, exp_alerts: []}
+      - eval_time: 16m
+        alertname: CauselineViolation
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: page}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+
   - name: a monitor that catches up repeats no page
     interval: 1m
     input_series:

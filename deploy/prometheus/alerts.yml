@@ -37,12 +37,12 @@ groups:
       # A restore takes the counts back, and then only their ages tell what is new.
       - alert: CauselineViolation
         expr: |
-          ((max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m]) and on (job, instance) causeline:long_in_touch)
-              or max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m]))) > 0
-              unless min by (job, rule) (causeline_reported_age_seconds{assumes="nothing"}) > 360
-            or min by (job, rule) (causeline_reported_age_seconds{assumes="nothing"} unless on (job, instance) causeline_ready == 0) < 300
-            or max by (job, rule) (causeline_reported_total{assumes="nothing"})
-              > (max by (job, rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (job, rule) (causeline_reported_total{assumes="nothing"})))
+          max by (job, rule) ((max by (job, rule, assumes) (increase(causeline_reported_total{assumes=~"nothing|little"}[5m]) and on (job, instance) causeline:long_in_touch)
+              or max by (job, rule, assumes) (increase(causeline_reported_total{assumes=~"nothing|little"}[5m]))) > 0
+              unless min by (job, rule, assumes) (causeline_reported_age_seconds{assumes=~"nothing|little"}) > 360
+            or min by (job, rule, assumes) (causeline_reported_age_seconds{assumes=~"nothing|little"} unless on (job, instance) causeline_ready == 0) < 300
+            or max by (job, rule, assumes) (causeline_reported_total{assumes=~"nothing|little"})
+              > (max by (job, rule, assumes) (last_over_time(causeline_reported_total{assumes=~"nothing|little"}[1d] offset 5m)) or 0 * max by (job, rule, assumes) (causeline_reported_total{assumes=~"nothing|little"})))
             * on (job, rule) group_right () causeline:alerting_rule
         labels: {severity: '{{ or $labels.severity "page" }}'}
         annotations:

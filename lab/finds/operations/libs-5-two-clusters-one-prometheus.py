@@ -75,7 +75,7 @@ with OneMonitor(RULE, 0) as production, OneMonitor("shadow " + RULE, 1) as trial
     time.sleep(6)
 
     desk.tell("ship 1")
-    if not wait_for(lambda: query('causeline_reported_total{assumes="nothing"} > 0'), 40):
+    if not wait_for(lambda: query('causeline_reported_total{assumes=~"nothing|little"} > 0'), 40):
         give_up("the violation was not reported")
     violation = pages("Violation", 40)
     say("a report is stored; it pages:", violation)

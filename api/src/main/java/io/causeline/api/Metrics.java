@@ -126,7 +126,7 @@ final class Metrics {
         "Reports that alerted nobody when they were stored",
         (double) meter.quietReports(),
         Labels.of("rule", rule));
-    Map.of("nothing", meter.plainReports(), "something", meter.assumingReports())
+    Map.of("nothing", meter.plainReports(), "little", meter.modestReports(), "something", meter.assumingReports())
         .forEach(
             (assumes, count) ->
                 counter(
@@ -141,6 +141,7 @@ final class Metrics {
     Meter.Rises rises = meter.latestRises();
     Labels name = Labels.of("rule", rule);
     addAge("reported", rises.plainReports(), now, name.add("assumes", "nothing"));
+    addAge("reported", rises.modestReports(), now, name.add("assumes", "little"));
     addAge("reported", rises.assumingReports(), now, name.add("assumes", "something"));
     addAge("suspects", rises.suspects(), now, name);
   }

@@ -1,5 +1,8 @@
 package io.causeline.api;
 
+import io.causeline.report.Report;
+import io.causeline.report.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +111,17 @@ class MetricsTest {
     monitor.hasTimeWindow = true;
 
     assertThat(scrape()).doesNotContain("oldest_open_match_seconds");
+  }
+
+  @Test
+  void aRaceInMidFlowIsNotCountedAsAssumingNothing() throws IOException {
+    ObjectNode race = Json.MAPPER.valueToTree(Samples.reports(0, 1, "paid").get(0));
+    race.put("noRootBetween", true).putArray("assumptions").add(Report.NO_OUTSIDE_ORDER);
+    monitor.store(List.of(Json.MAPPER.treeToValue(race, Report.class)));
+
+    assertThat(scrape())
+        .contains("causeline_reported_total{assumes=\"little\",rule=\"paid\"} 1")
+        .contains("causeline_reported_total{assumes=\"nothing\",rule=\"paid\"} 0");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.causeline.engine;
 
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.NameRecord;
+import java.util.Arrays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -159,6 +162,20 @@ class FoundGoneTest {
 
     assertThat(verdict(scene.counts("preceded"))).isEqualTo("unchecked");
     assertThat(scene.gaps()).singleElement().matches(gap -> gap.reason().contains("budget"));
+  }
+
+  @Test
+  void twoHashesUnderOneKeyAreTwoNames() {
+    var till = name("#till", 5);
+
+    assertThat(NameRecord.fit(till, name("#till", 5))).isEqualTo(Answer.YES);
+    assertThat(NameRecord.fit(till, name("#dock", 5))).isEqualTo(Answer.NO);
+    assertThat(NameRecord.fit(till, name("#dock", 6))).isEqualTo(Answer.UNKNOWN);
+  }
+
+  /** Every path of one depth at one address has the same buckets. */
+  private static NameRecord.Name name(String path, long idScheme) {
+    return new NameRecord.Name(Arrays.asList(null, 1L, 1L, path, "#user", null, 0L), idScheme);
   }
 
   @Test

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What has ever been counted under a rule's name. No number falls, since Prometheus would take that
  * for a reset: neither an edit of the rule nor late checking takes anything away.
  *
- * @param plainReports the reports that have alerted and are sure enough to page, deleted ones
- *     included
+ * @param plainReports the reports that have alerted and assume nothing, deleted ones included
+ * @param modestReports those that assume so little that they still page
  * @param assumingReports the others that have alerted
  * @param quietReports those that alerted nobody when they were stored
  * @param reportedAt when the latest was stored, in microseconds of cluster time
@@ -20,18 +20,19 @@ import org.jspecify.annotations.Nullable;
 public record Meter(
     RuleCounts counts,
     long plainReports,
+    long modestReports,
     long assumingReports,
     long quietReports,
     long reportedAt,
     @Nullable Undone undone,
     @Nullable Rises rises) {
-  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0, null, null);
+  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0, 0, null, null);
 
   public record Undone(long held, long violated) {}
 
   /** When each count that alerts last rose, in microseconds of cluster time, or 0 if unknown. */
-  public record Rises(long plainReports, long assumingReports, long suspects) {
-    private static final Rises UNKNOWN = new Rises(0, 0, 0);
+  public record Rises(long plainReports, long modestReports, long assumingReports, long suspects) {
+    private static final Rises UNKNOWN = new Rises(0, 0, 0, 0);
   }
 
   public Rises latestRises() {
@@ -44,11 +45,12 @@ public record Meter(
     var next =
         new Rises(
             plainReports > before.plainReports ? now : old.plainReports,
+            modestReports > before.modestReports ? now : old.modestReports,
             assumingReports > before.assumingReports ? now : old.assumingReports,
             counts.suspected() > before.counts.suspected() ? now : old.suspects);
     return next.equals(old)
         ? this
-        : new Meter(counts, plainReports, assumingReports, quietReports, reportedAt, undone, next);
+        : new Meter(counts, plainReports, modestReports, assumingReports, quietReports, reportedAt, undone, next);
   }
 
   /** As {@link #plus}, but a late check that a takeover repeats adds nothing. */
@@ -70,7 +72,7 @@ public record Meter(
     Undone left =
         held < 0 || violated < 0 ? new Undone(Math.max(0, -held), Math.max(0, -violated)) : null;
     return new Meter(
-        plus(fresh).counts, plainReports, assumingReports, quietReports, reportedAt, left, rises);
+        plus(fresh).counts, plainReports, modestReports, assumingReports, quietReports, reportedAt, left, rises);
   }
 
   public Meter plus(RuleCounts change) {
@@ -85,13 +87,14 @@ public record Meter(
             Math.max(0, change.assumed()),
             Math.max(0, change.suspected()));
     return new Meter(
-        counts.plus(gains), plainReports, assumingReports, quietReports, reportedAt, undone, rises);
+        counts.plus(gains), plainReports, modestReports, assumingReports, quietReports, reportedAt, undone, rises);
   }
 
-  public Meter plusReport(boolean assumes, long now) {
+  public Meter plusReport(boolean assumes, boolean assumesLittle, long now) {
     return new Meter(
         counts,
-        plainReports + (assumes ? 0 : 1),
+        plainReports + (assumes || assumesLittle ? 0 : 1),
+        modestReports + (assumesLittle ? 1 : 0),
         assumingReports + (assumes ? 1 : 0),
         quietReports,
         now,
@@ -100,6 +103,6 @@ public record Meter(
   }
 
   public Meter plusQuietReport(long now) {
-    return new Meter(counts, plainReports, assumingReports, quietReports + 1, now, undone, rises);
+    return new Meter(counts, plainReports, modestReports, assumingReports, quietReports + 1, now, undone, rises);
   }
 }

@@ -50,12 +50,16 @@ public final class NameRecord {
     return found.values()[UNTIL] instanceof Long clock ? clock : found.clock;
   }
 
-  /** What a record says of its name. Many finders of one wildcard have equal ones. */
-  public record Name(List<@Nullable Object> values) {
+  /**
+   * What a record says of its name. Many finders of one wildcard have equal ones.
+   *
+   * @param idScheme records that share one which is not 0 were hashed with one key
+   */
+  public record Name(List<@Nullable Object> values, long idScheme) {
     public static Name of(Vertex record) {
       @Nullable Object[] values = Arrays.copyOf(record.values(), UID + 1);
       values[0] = null;
-      return new Name(Arrays.asList(values));
+      return new Name(Arrays.asList(values), record.type.role.idScheme());
     }
   }
 
@@ -71,14 +75,16 @@ public final class NameRecord {
     if (!(ABSENT.equals(sought.get(UID)) || Objects.equals(sought.get(UID), given.get(UID)))) {
       return Answer.NO;
     }
+    boolean oneKey = freed.idScheme != 0 && freed.idScheme == found.idScheme;
     return ABSENT.equals(sought.get(PATH_BUCKET))
-        ? isSameCode(given.get(PARENT), sought.get(PARENT)).and(fitsPattern(given, sought))
-        : isSameCode(given.get(PATH), sought.get(PATH));
+        ? isSameCode(given.get(PARENT), sought.get(PARENT), oneKey).and(fitsPattern(given, sought))
+        : isSameCode(given.get(PATH), sought.get(PATH), oneKey);
   }
 
-  /** Hashes of one code differ if the rules or the key have changed between them. */
-  private static Answer isSameCode(@Nullable Object one, @Nullable Object other) {
-    if (one instanceof Long && other instanceof Long) {
+  /** Hashes of one code differ if the key has changed between them. */
+  private static Answer isSameCode(@Nullable Object one, @Nullable Object other, boolean oneKey) {
+    if ((one instanceof Long && other instanceof Long)
+        || (oneKey && one instanceof String && other instanceof String)) {
       return Answer.of(one.equals(other));
     }
     return one instanceof String && one.equals(other) ? Answer.YES : Answer.UNKNOWN;

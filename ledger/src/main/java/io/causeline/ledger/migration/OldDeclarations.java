@@ -28,7 +28,7 @@ public final class OldDeclarations {
     if (then == null) {
       return edit;
     }
-    Set<String> kinds = latest.wordsOf(rule, clause);
+    Set<String> kinds = latest.kindsOf(rule, clause);
     return byEdit.headMap(edit, true).descendingMap().entrySet().stream()
         .takeWhile(
             it ->

@@ -18,6 +18,8 @@ final class OldRuleText {
       Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|#[^\\n]*+|[\\p{L}\\p{M}\\p{Nd}_$]++|\\p{Punct}");
 
   private static final Set<String> AFTER_MUST = Set.of("not", "cause", "be");
+  private static final Set<String> VERBS =
+      Set.of("sends", "receives", "starts", "stops", "fails", "persists", "leaves");
 
   private final List<String> tokens;
 
@@ -31,17 +33,30 @@ final class OldRuleText {
             .toList();
   }
 
-  /** The words of a rule's clause, counted from 1, among which are the kinds that it names. */
-  Set<String> wordsOf(String rule, int clause) {
-    Set<String> words = new HashSet<>();
+  /** The kinds of actor that a rule's clause, counted from 1, names. */
+  Set<String> kindsOf(String rule, int clause) {
+    Set<String> kinds = new HashSet<>();
     int number = 0;
     for (int at = bodyOf(rule); at < tokens.size() && !token(at).equals("}"); at++) {
       number += token(at).equals("must") && AFTER_MUST.contains(token(at + 1)) ? 1 : 0;
-      if (number == clause) {
-        words.add(unquoted(at));
+      if (number == clause && VERBS.contains(token(afterActor(at)))) {
+        kinds.add(unquoted(at));
+      } else if (number == clause && token(at).equals("through")) {
+        int before = at;
+        do {
+          kinds.add(unquoted(before + 1));
+          before = afterActor(before + 1);
+        } while (token(before).equals(","));
       }
     }
-    return words;
+    return kinds;
+  }
+
+  /** An actor is a kind, and may have an id in parentheses. */
+  private int afterActor(int kind) {
+    return token(kind + 1).equals("(")
+        ? kind + tokens.subList(kind, tokens.size()).indexOf(")") + 1
+        : kind + 1;
   }
 
   /** By kind, whatever their layout and order. */

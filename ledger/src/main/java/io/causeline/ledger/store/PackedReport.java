@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param actors those of its chain
  * @param traces the ids of its chain's traces
  * @param assumes whether it takes so much on trust that it does not page
+ * @param assumesLittle whether it takes something on trust, and still pages
  * @param jsonBytes the size of its JSON
  * @param deflated that JSON, in the zlib format
  */
@@ -38,6 +39,7 @@ record PackedReport(
     List<String> actors,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> traces,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean assumes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean assumesLittle,
     int jsonBytes,
     byte[] deflated) {
   private static final ThreadLocal<Deflater> DEFLATER =
@@ -60,6 +62,7 @@ record PackedReport(
         report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
         Trace.of(report.events()).stream().map(Trace::id).toList(),
         !report.pages(),
+        report.pages() && !report.assumptions().isEmpty(),
         json.length,
         deflate(json));
   }

@@ -18,7 +18,8 @@ import javax.net.ssl.SSLException;
 /**
  * Mutual TLS 1.3 on BoringSSL, which unlike the JDK's is fast before anything is compiled. But it
  * asks for no P-521 or Ed25519 key, so an agent with one fails its handshake. The agents on that
- * host are then served by the JDK's, with the same checks.
+ * host are then served by the JDK's, with the same checks, until a handshake fails there: the JDK's
+ * refuses some certificates that BoringSSL takes.
  */
 final class Tls {
   private static final int HOSTS_MAX = 10_000;
@@ -57,7 +58,17 @@ final class Tls {
 
   SslHandler handlerForAgent(InetAddress host, ByteBufAllocator allocator, Executor handshakes) {
     if (hostsWithOtherKeys.contains(host)) {
-      return serverForAnyKey.newHandler(allocator, handshakes);
+      SslHandler fallback = serverForAnyKey.newHandler(allocator, handshakes);
+      var unused =
+          fallback
+              .handshakeFuture()
+              .addListener(
+                  done -> {
+                    if (!done.isSuccess()) {
+                      hostsWithOtherKeys.remove(host);
+                    }
+                  });
+      return fallback;
     }
     SslHandler handler = server.newHandler(allocator, handshakes);
     var unused =
