@@ -4,7 +4,7 @@
 
 **Cause.** The application's threads only copy values. The agent's process hashes them as it reads, and left the slots as they were.
 
-**Fix.** While the plan hashes anything, the process zeroes each slot's payload and overflow once their batch is saved. Until then it does not release them, so no thread can be writing there.
+**Fix.** From the first record of a batch that has a hashed field, or from any while a kind is hashed, the process zeroes each slot's payload and overflow once that batch is saved. Until then it does not release them, so no thread can be writing there.
 
 | Option | Why not |
 |---|---|
@@ -13,7 +13,7 @@
 | The same, but mark the slot as unusable | Every killed container would have a gap for its last 100 ms, though its records were all there |
 | Wipe only the hashed words | The ids of hashed actors, withheld ids and amendments hold secrets too. A range needs no list of places |
 
-Holding slots back takes room from the application, so a batch ends early once an eighth of the ring waits. Plans that hash nothing pay one test of a field for each record, in the agent's process.
+Holding slots back takes room from the application, so a batch ends early once an eighth of the ring waits. Plans that hash nothing pay two tests of a flag for each record, in the agent's process.
 
 **What is left.** The records of the last moment before a kill, which were never read, and the application's own heap.
 

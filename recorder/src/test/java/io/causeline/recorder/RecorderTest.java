@@ -256,7 +256,7 @@ public class RecorderTest {
     recorder.peerGone(8);
     tickAndFlush();
     tickAndFlush();
-    assertThat(transcript.headers()).map(it -> it.notices().size()).containsExactly(2, 1, 3, 0);
+    assertThat(transcript.headers()).map(it -> Transcript.noticesOf(it).size()).containsExactly(2, 1, 3, 0);
     assertThat(losses()).hasSize(3);
     assertThat(losses()).extracting(Notice.Loss::scope).containsOnly(Notice.Scope.PEER);
     assertThat(transcript.notices()).contains(new Notice.Gone(8, 1_020));
@@ -319,7 +319,7 @@ public class RecorderTest {
     List<Notice> all = transcript.notices();
     assertThat(all).filteredOn(Notice.Parted.class::isInstance).hasSizeBetween(200, 3 * 200);
     assertThat(all).filteredOn(Notice.Ties.class::isInstance).hasSizeLessThan(8);
-    assertThat(transcript.headers().get(transcript.headers().size() - 1).notices())
+    assertThat(Transcript.noticesOf(transcript.headers().get(transcript.headers().size() - 1)))
         .containsExactly(
             new Notice.Ties(
                 NodeRanges.of(IntStream.range(300, 500)),

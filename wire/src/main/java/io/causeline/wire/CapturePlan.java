@@ -122,10 +122,6 @@ public record CapturePlan(
     return all;
   }
 
-  public boolean hashesAnything() {
-    return !hashedFields.isEmpty() || !hashedKinds.isEmpty();
-  }
-
   /** See {@link Role#idScheme}. {@code keyPrint} tells hash keys apart. */
   public long idScheme(long keyPrint) {
     long scheme = 0;

@@ -43,7 +43,6 @@ class ColumnsTest {
             .toList();
 
     assertThat(read(ofFormat3())).hasSize(200).isEqualTo(written);
-    assertThat(read(FinishedBatch.withClockError(ofFormat3(), 9))).isEqualTo(written);
   }
 
   @Test

@@ -79,7 +79,12 @@ public final class Transcript {
     return List.copyOf(headers);
   }
 
+  /** All but the {@link Notice.FoundNames}, which every node with rules repeats. */
   public synchronized List<Notice> notices() {
-    return headers.stream().flatMap(header -> header.notices().stream()).toList();
+    return headers.stream().flatMap(header -> noticesOf(header).stream()).toList();
+  }
+
+  public static List<Notice> noticesOf(BatchHeader header) {
+    return header.notices().stream().filter(it -> !(it instanceof Notice.FoundNames)).toList();
   }
 }

@@ -16,6 +16,7 @@ public final class Definition {
 
   /** For each field, whether it leaves only as a keyed hash. */
   public final boolean[] hashed;
+  public final boolean hashesAField;
 
   /** The role's place among those of its assignment, once this has been decoded. */
   public int roleNumber;
@@ -25,6 +26,11 @@ public final class Definition {
     this.idForm = idForm;
     this.shape = shape;
     this.hashed = hashed;
+    boolean any = false;
+    for (boolean one : hashed) {
+      any |= one;
+    }
+    hashesAField = any;
   }
 
   byte[] encode() {

@@ -48,7 +48,7 @@ final class RecordCopier {
     final CapturePlan plan;
     final int planVersion;
     final KeyedHash hash;
-    final boolean hashes;
+    final boolean hashesIds;
     final List<Role> roles = new ArrayList<>();
     final Map<Role, Role> provisional = new HashMap<>();
     final Map<Shape, Shape> shapes = new HashMap<>();
@@ -59,7 +59,7 @@ final class RecordCopier {
       plan = assignment.plan();
       planVersion = plan.version();
       this.hash = hash;
-      hashes = plan.hashesAnything();
+      hashesIds = !plan.hashedKinds().isEmpty();
     }
 
     void define(int reading, byte[] definition) {
@@ -172,7 +172,7 @@ final class RecordCopier {
   /** Copies the record that the ring has just taken, and returns the version of its plan. */
   int copy() {
     Readings known = readings[ring.assignment() % ASSIGNMENTS_KEPT];
-    if (known == null || known.hashes || (known.number & 0xFF) != ring.assignment()) {
+    if (known == null || known.hashesIds || ring.isAbandoned() || (known.number & 0xFF) != ring.assignment()) {
       ring.wipeLater();
     }
     if (ring.isAbandoned()) {
@@ -183,6 +183,9 @@ final class RecordCopier {
       return replace("a thread recorded under a plan that had long been replaced");
     }
     Definition reading = definition(known);
+    if (reading.hashesAField) {
+      ring.wipeLater();
+    }
     Payload payload = ring.payload;
     long identity = reading.role.nature() == Role.Nature.PERSISTENT ? payload.takeWord() : 0;
     Definition ofActor = reading;

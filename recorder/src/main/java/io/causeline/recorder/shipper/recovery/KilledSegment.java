@@ -131,6 +131,8 @@ public final class KilledSegment {
     if (assignment.keyPrint() == key.keyPrint()) {
       return key;
     }
-    return assignment.keyPrint() == 0 || !assignment.plan().hashesAnything() ? KeyedHash.NONE : null;
+    boolean hashesNothing =
+        assignment.plan().hashedFields().isEmpty() && assignment.plan().hashedKinds().isEmpty();
+    return assignment.keyPrint() == 0 || hashesNothing ? KeyedHash.NONE : null;
   }
 }
