@@ -43,7 +43,7 @@ rule some-ack {{ {WHEN} must be preceded by any sends Akc(k: k) or Dock receives
 """
 LATER = f"""
 rule seized {{ never any sends Seize }}
-rule cleared {{ {WHEN} must be preceded by any sends Clear(k: k) within 2s }}
+rule cleared {{ {WHEN} must be preceded by any sends Waybill(k: k) within 2s }}
 """
 STAMPED = f"rule stamped {{ {WHEN} must be preceded by any sends Stamp(k: k) within 2s }}"
 
@@ -79,7 +79,7 @@ with ProgramRun(rules(), "Quay.java") as run:
         faults.append("a rule with right names is not decided")
     if any({"k": "good"} in it.get("keys", []) for it in gaps if "some-ack" in it["rules"]):
         faults.append("an alternative that matched did not decide its trigger")
-    if reported("cleared") or "Clear" not in reasons("cleared") or "Seize" not in reasons("seized"):
+    if reported("cleared") or "Waybill" not in reasons("cleared") or "Seize" not in reasons("seized"):
         faults.append("a class that is not deployed yet has no gap")
 
     print("before the second service:", "; ".join(faults) or "all is right")

@@ -7,7 +7,7 @@ public class Customs {
 
   record Stamp(String k) {}
 
-  record Clear(String k) {}
+  record Waybill(String k) {}
 
   public static void main(String[] arguments) {
     ActorSystem system = ActorSystem.create("customs");
