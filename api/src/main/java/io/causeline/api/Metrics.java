@@ -126,7 +126,13 @@ final class Metrics {
         "Reports that alerted nobody when they were stored",
         (double) meter.quietReports(),
         Labels.of("rule", rule));
-    Map.of("nothing", meter.plainReports(), "little", meter.modestReports(), "something", meter.assumingReports())
+    Map.of(
+            "nothing",
+            meter.plainReports(),
+            "little",
+            meter.modestReports(),
+            "something",
+            meter.assumingReports())
         .forEach(
             (assumes, count) ->
                 counter(

@@ -1,16 +1,16 @@
 package io.causeline.api;
 
-import io.causeline.report.Report;
-import io.causeline.report.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.report.Findings;
+import io.causeline.report.Json;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.report.Totals;
 import java.io.IOException;

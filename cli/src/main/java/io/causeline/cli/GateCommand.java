@@ -1,11 +1,11 @@
 package io.causeline.cli;
 
-import io.causeline.report.Gap;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.monitor.MonitorAddress;
+import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
@@ -105,9 +105,7 @@ final class GateCommand implements Callable<Integer> {
     ReportSearch all = new ReportSearch(null, null, null, null, null, null);
     client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
     List<Gap> gaps = client.gaps();
-    Incident.of(gaps).stream()
-        .limit(SHOWN_MOST)
-        .forEach(gap -> Out.paragraph(ReportText.of(gap)));
+    Incident.of(gaps).stream().limit(SHOWN_MOST).forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.ofNodesAndRules(status));
     List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog(), client.classNames());
     CheckedRules.warn(unseen);

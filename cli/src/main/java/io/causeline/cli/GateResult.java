@@ -1,8 +1,8 @@
 package io.causeline.cli;
 
+import io.causeline.api.Status;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
-import io.causeline.api.Status;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -214,7 +214,8 @@ class CommandsTest {
         .doesNotContain("\u001b", "\u009b", "\u202e", "[2J\n")
         .contains("x\\u001b[2J\\u000a", "(its waits for other work are not shown)  <== trigger");
 
-    Gap head = new Gap("g", List.of("other"), Instant.EPOCH, null, "lost", null, null, null, List.of());
+    Gap head =
+        new Gap("g", List.of("other"), Instant.EPOCH, null, "lost", null, null, null, List.of());
     assertThat(ReportText.of(head.withSuspects(List.of(report, report))))
         .as("an incident's suspects of another rule")
         .containsPattern("suspects +2 of ");

@@ -161,7 +161,8 @@ class OtherUserIT {
   }
 
   private static long latestChange() throws Exception {
-    String answer = talk(0, monitor.httpPort(), "GET /api/v1/basis HTTP/1.0\r\n\r\n", 20).succeeded();
+    String answer =
+        talk(0, monitor.httpPort(), "GET /api/v1/basis HTTP/1.0\r\n\r\n", 20).succeeded();
     return Long.parseLong(answer.substring(answer.lastIndexOf(':')).replaceAll("\\D", ""));
   }
 

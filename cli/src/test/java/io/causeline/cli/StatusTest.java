@@ -1,6 +1,5 @@
 package io.causeline.cli;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.Status;
@@ -8,6 +7,7 @@ import io.causeline.report.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,7 +75,10 @@ class StatusTest {
     wait.isOver(false, status(ENDED, gaps, triggers, node));
     wait.isOver(false, status(ENDED, ENDED.plusSeconds(seconds), gaps, triggers, node));
 
-    assertThat(GateResult.failures(exit, wait, List.of())).singleElement().asString().contains(cause);
+    assertThat(GateResult.failures(exit, wait, List.of()))
+        .singleElement()
+        .asString()
+        .contains(cause);
   }
 
   @ParameterizedTest(name = "the monitor knew of it: {0}")

@@ -1,8 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.plan.Answer;
-import io.causeline.engine.protocol.NameRecord;
-import java.util.Arrays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -13,11 +10,14 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.Scene.Strand;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.NameRecord;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnknownNamesTest {
   /** A scene's nodes claim every name that the rules write, so Typo stands for one they do not. */
   private static Scene scene(String clause) throws RuleException {
-    var scene = new Scene("rule r { when any sends Release(shipment: s) " + clause + " within 2s }");
+    var scene =
+        new Scene("rule r { when any sends Release(shipment: s) " + clause + " within 2s }");
     scene.engine.unknownNames(Map.of("Typo", Set.of("Misspelt")));
     return scene;
   }
@@ -66,7 +67,8 @@ class UnknownNamesTest {
 
   @Test
   void anotherAlternativeStillDecides() throws RuleException {
-    Scene scene = scene("must be preceded by any sends Typo(shipment: s) or any sends Ack(shipment: s)");
+    Scene scene =
+        scene("must be preceded by any sends Typo(shipment: s) or any sends Ack(shipment: s)");
 
     releaseAfterAck(scene, 7);
 

@@ -49,11 +49,15 @@ public record AgentNotes(List<String> refusedMethods, List<String> foundNames, L
   public String explain(String error) {
     List<String> needed =
         refusedMethods.stream()
-            .filter(name -> error.replace(' ', '.').contains(name.substring(name.lastIndexOf('.')) + "()"))
+            .filter(
+                name ->
+                    error.replace(' ', '.').contains(name.substring(name.lastIndexOf('.')) + "()"))
             .toList();
     return needed.isEmpty()
         ? error
-        : error + "; only plain getters run unless the agent has the option methods=" + String.join("+", needed);
+        : error
+            + "; only plain getters run unless the agent has the option methods="
+            + String.join("+", needed);
   }
 
   private static List<String> latest(List<String> names, String added, int most) {

@@ -50,7 +50,15 @@ public record Meter(
             counts.suspected() > before.counts.suspected() ? now : old.suspects);
     return next.equals(old)
         ? this
-        : new Meter(counts, plainReports, modestReports, assumingReports, quietReports, reportedAt, undone, next);
+        : new Meter(
+            counts,
+            plainReports,
+            modestReports,
+            assumingReports,
+            quietReports,
+            reportedAt,
+            undone,
+            next);
   }
 
   /** As {@link #plus}, but a late check that a takeover repeats adds nothing. */
@@ -72,7 +80,14 @@ public record Meter(
     Undone left =
         held < 0 || violated < 0 ? new Undone(Math.max(0, -held), Math.max(0, -violated)) : null;
     return new Meter(
-        plus(fresh).counts, plainReports, modestReports, assumingReports, quietReports, reportedAt, left, rises);
+        plus(fresh).counts,
+        plainReports,
+        modestReports,
+        assumingReports,
+        quietReports,
+        reportedAt,
+        left,
+        rises);
   }
 
   public Meter plus(RuleCounts change) {
@@ -87,7 +102,14 @@ public record Meter(
             Math.max(0, change.assumed()),
             Math.max(0, change.suspected()));
     return new Meter(
-        counts.plus(gains), plainReports, modestReports, assumingReports, quietReports, reportedAt, undone, rises);
+        counts.plus(gains),
+        plainReports,
+        modestReports,
+        assumingReports,
+        quietReports,
+        reportedAt,
+        undone,
+        rises);
   }
 
   public Meter plusReport(boolean assumes, boolean assumesLittle, long now) {
@@ -103,6 +125,7 @@ public record Meter(
   }
 
   public Meter plusQuietReport(long now) {
-    return new Meter(counts, plainReports, modestReports, assumingReports, quietReports + 1, now, undone, rises);
+    return new Meter(
+        counts, plainReports, modestReports, assumingReports, quietReports + 1, now, undone, rises);
   }
 }

@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.leader.UnknownClasses;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
@@ -11,6 +10,7 @@ import io.causeline.monitor.leader.Resignation;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.UnheardRaces;
+import io.causeline.monitor.leader.UnknownClasses;
 import io.causeline.monitor.leader.WallClocks;
 import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.leader.WholeCopies;

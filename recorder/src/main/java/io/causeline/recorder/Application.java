@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.causeline.recorder.fields.AppliedPlan;
@@ -12,6 +11,7 @@ import io.causeline.recorder.ring.SharedClock;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The application's end of a segment. It makes a record writer record as the sender says. */
@@ -69,7 +69,13 @@ public final class Application implements RecordingOrder.Follower {
         off
             ? null
             : new Recording(
-                registration, new AppliedPlan(assignment, recordWriter.sightings, namesakes, recordWriter.methods, recordWriter.foundNames::add)));
+                registration,
+                new AppliedPlan(
+                    assignment,
+                    recordWriter.sightings,
+                    namesakes,
+                    recordWriter.methods,
+                    recordWriter.foundNames::add)));
     segment.noteFollowed(assignment.number());
     firstOutcome.countDown();
   }

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.RoleReader;
@@ -10,6 +9,7 @@ import io.causeline.recorder.fields.Snapshot;
 import io.causeline.recorder.fields.UnrecordedEvents;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Losses;
 import io.causeline.recorder.ring.Memory;

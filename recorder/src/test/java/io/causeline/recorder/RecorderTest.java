@@ -256,7 +256,9 @@ public class RecorderTest {
     recorder.peerGone(8);
     tickAndFlush();
     tickAndFlush();
-    assertThat(transcript.headers()).map(it -> Transcript.noticesOf(it).size()).containsExactly(2, 1, 3, 0);
+    assertThat(transcript.headers())
+        .map(it -> Transcript.noticesOf(it).size())
+        .containsExactly(2, 1, 3, 0);
     assertThat(losses()).hasSize(3);
     assertThat(losses()).extracting(Notice.Loss::scope).containsOnly(Notice.Scope.PEER);
     assertThat(transcript.notices()).contains(new Notice.Gone(8, 1_020));

@@ -48,7 +48,9 @@ public final class CatalogCheck {
     this.source = source;
     this.catalog = catalog;
     messages =
-        catalog.stream().filter(it -> it.event() != EventKind.FAIL && !it.type().isEmpty()).toList();
+        catalog.stream()
+            .filter(it -> it.event() != EventKind.FAIL && !it.type().isEmpty())
+            .toList();
     catalog.forEach(seen -> kinds.add(seen.kind()));
     for (Sighting seen : messages) {
       types.add(TypeNames.simpleName(seen.type()));

@@ -1,8 +1,8 @@
 package io.causeline.rules;
 
-import java.util.stream.Stream;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.causeline.rules;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Patterns joined by {@code or}: an event is selected if it matches any of them. */
 public record Selector(List<Pattern> alternatives, String text) {
@@ -65,6 +65,8 @@ public record Selector(List<Pattern> alternatives, String text) {
   /** The types of message and the kinds of actor that it writes. */
   public Stream<String> names() {
     return alternatives.stream()
-        .flatMap(it -> Stream.concat(Stream.ofNullable(it.actor().kind()), Stream.ofNullable(it.type())));
+        .flatMap(
+            it ->
+                Stream.concat(Stream.ofNullable(it.actor().kind()), Stream.ofNullable(it.type())));
   }
 }

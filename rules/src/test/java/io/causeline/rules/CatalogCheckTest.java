@@ -7,7 +7,6 @@ import io.causeline.wire.Sighting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -111,7 +110,11 @@ class CatalogCheckTest {
     var seen = new Sighting("Depot", "shop.Depot", EventKind.START, "", supertypes, List.of());
 
     assertThat(CatalogCheck.check("f", "actor Store = class Depots", List.of(seen))).isEmpty();
-    assertThat(CatalogCheck.check("f", "rule r { when any sends Depots must be preceded by any starts within 1s }", List.of(seen)))
+    assertThat(
+            CatalogCheck.check(
+                "f",
+                "rule r { when any sends Depots must be preceded by any starts within 1s }",
+                List.of(seen)))
         .as("an actor's supertype is no message")
         .isNotEmpty();
   }

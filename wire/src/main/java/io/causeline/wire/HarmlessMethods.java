@@ -1,8 +1,8 @@
 package io.causeline.wire;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -37,7 +37,9 @@ public final class HarmlessMethods {
 
   private static final List<String> IMPURE_OF_VALUES = List.of("intern", "toURL");
 
-  /** Immutable values that hold others. Their {@code toString}, for one, runs those others' code. */
+  /**
+   * Immutable values that hold others. Their {@code toString}, for one, runs those others' code.
+   */
   private static final Pattern HOLDERS =
       names(
           """
@@ -148,7 +150,8 @@ public final class HarmlessMethods {
     List<Declaration> all =
         type.methods.stream()
             .filter(it -> it.name.equals(name))
-            .filter(it -> descriptor == null ? it.desc.startsWith("()") : it.desc.equals(descriptor))
+            .filter(
+                it -> descriptor == null ? it.desc.startsWith("()") : it.desc.equals(descriptor))
             .map(it -> new Declaration(type, it))
             .filter(it -> !it.has(Opcodes.ACC_STATIC))
             .toList();
@@ -194,13 +197,15 @@ public final class HarmlessMethods {
     // A subclass's method may share the name of one that it cannot override.
     return call.desc.startsWith("()")
         && (!mayBeOverridden || returnsField(className, call.name, call.desc, depth))
-        && ((mayBeOverridden && !isHidden) || returnsField(call.owner, call.name, call.desc, depth));
+        && ((mayBeOverridden && !isHidden)
+            || returnsField(call.owner, call.name, call.desc, depth));
   }
 
   /** A Scala object's fields are static, and a compiler puts a constant in place of its field. */
   private static boolean isStatic(ClassNode type, AbstractInsnNode load) {
     return (load.getOpcode() >= Opcodes.ACONST_NULL && load.getOpcode() <= Opcodes.SIPUSH)
-        || (load instanceof LdcInsnNode it && (it.cst instanceof String || it.cst instanceof Number))
+        || (load instanceof LdcInsnNode it
+            && (it.cst instanceof String || it.cst instanceof Number))
         || (load instanceof FieldInsnNode field
             && field.getOpcode() == Opcodes.GETSTATIC
             && type.fields.stream().anyMatch(own -> own.name.equals(field.name))

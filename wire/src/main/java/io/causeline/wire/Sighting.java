@@ -8,8 +8,8 @@ import java.util.List;
  * @param kind empty for a thread outside all actors
  * @param kindClass the binary name of the actor's class, or empty
  * @param type the binary name of the message's or exception's class; empty for an actor's start
- * @param supertypes the binary names of all the other classes that a rule could call it by;
- *     for a start, those of the actor's class
+ * @param supertypes the binary names of all the other classes that a rule could call it by; for a
+ *     start, those of the actor's class
  */
 public record Sighting(
     String kind,

@@ -1,10 +1,10 @@
 package io.causeline.engine.chain;
 
-import java.util.ArrayList;
 import io.causeline.report.Event;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;

@@ -255,7 +255,8 @@ final class Evidence {
         check.rule.name(),
         clause.number(),
         clause.text(),
-        Summary.of(trigger, clause, matched, ruling.steps != null && ruling.steps.closes(check), violated),
+        Summary.of(
+            trigger, clause, matched, ruling.steps != null && ruling.steps.closes(check), violated),
         named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().toList()),
         trigger.id(),
         matched.stream().map(Event::id).toList(),

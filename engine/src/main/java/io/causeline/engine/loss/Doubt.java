@@ -50,7 +50,8 @@ public enum Doubt {
   UNRECORDED(
       Cause.NEVER_RECORDED,
       "the rule names an event that is never recorded; `causeline status` says what to write instead"),
-  UNKNOWN_CLASS(Cause.UNKNOWN_CLASS, "no JVM has had a class or an entity type that the rule names");
+  UNKNOWN_CLASS(
+      Cause.UNKNOWN_CLASS, "no JVM has had a class or an entity type that the rule names");
 
   public final Cause cause;
   public final String text;

@@ -126,7 +126,8 @@ class SealerTest implements PieceSource {
             0,
             OpenSince.UNKNOWN,
             Map.of(),
-            Set.of(), Map.of(),
+            Set.of(),
+            Map.of(),
             nobody);
     return new Sealer(this).seal(SLICE, situation);
   }

@@ -39,7 +39,7 @@ final class OldRuleText {
     int number = 0;
     for (int at = bodyOf(rule); at < tokens.size() && !token(at).equals("}"); at++) {
       number += token(at).equals("must") && AFTER_MUST.contains(token(at + 1)) ? 1 : 0;
-      if (number == clause && VERBS.contains(token(afterActor(at)))) {
+      if (number == clause && !token(at).equals(")") && VERBS.contains(token(afterActor(at)))) {
         kinds.add(unquoted(at));
       } else if (number == clause && token(at).equals("through")) {
         int before = at;

@@ -65,7 +65,9 @@ final class CountWriter {
     Meter meter = meters.getOrDefault(report.rule(), Meter.NONE);
     meters.put(
         report.rule(),
-        quiet ? meter.plusQuietReport(head.time) : meter.plusReport(report.assumes(), report.assumesLittle(), head.time));
+        quiet
+            ? meter.plusQuietReport(head.time)
+            : meter.plusReport(report.assumes(), report.assumesLittle(), head.time));
     store(meters, head);
   }
 

@@ -1,9 +1,9 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.AgentNotes;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Deletions;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;

@@ -18,7 +18,8 @@ class OldRuleTextTest {
             }
             """);
 
-    assertThat(text.kindsOf("paid", 1)).containsOnly("Till", "bank-entity", "Relay", "Clerk", "Boss");
+    assertThat(text.kindsOf("paid", 1))
+        .containsOnly("Till", "bank-entity", "Relay", "Clerk", "Boss");
     assertThat(text.kindsOf("paid", 2)).containsOnly("Truck");
   }
 }

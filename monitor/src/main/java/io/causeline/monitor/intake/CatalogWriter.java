@@ -2,9 +2,9 @@ package io.causeline.monitor.intake;
 
 import io.causeline.monitor.check.NeededNames;
 import io.causeline.monitor.check.Rulebook;
+import io.causeline.monitor.peer.Surroundings;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
-import io.causeline.monitor.peer.Surroundings;
 import io.causeline.wire.Sighting;
 import io.causeline.wire.TypeNames;
 import java.util.ArrayList;

@@ -1,12 +1,9 @@
 package io.causeline.monitor.leader;
 
-import io.causeline.report.InstalledClause;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.NeededNames;
 import io.causeline.monitor.check.Rulebook;
@@ -14,6 +11,7 @@ import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
@@ -25,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -133,7 +132,12 @@ public final class UnknownClasses {
         open.stream()
             .filter(it -> it.rules().equals(gap.rules()) && it.reason().equals(gap.reason()))
             .findAny()
-            .or(() -> Optional.of(gap).filter(it -> view.roster().stream().anyMatch(node -> hasTold(node, since, now))))
+            .or(
+                () ->
+                    Optional.of(gap)
+                        .filter(
+                            it ->
+                                view.roster().stream().anyMatch(node -> hasTold(node, since, now))))
             .ifPresent(it -> due.put(it.id(), it));
       }
     }
@@ -149,7 +153,10 @@ public final class UnknownClasses {
   /** An event that a clause asks for is left out: if it is missing, its trigger has a gap. */
   private static Stream<String> namesToFlag(Rule rule) {
     List<Selector> selectors = new ArrayList<>(rule.selectors());
-    rule.clauses().stream().filter(Clause::needsMatch).map(Clause::target).forEach(selectors::remove);
+    rule.clauses().stream()
+        .filter(Clause::needsMatch)
+        .map(Clause::target)
+        .forEach(selectors::remove);
     return Stream.concat(
         selectors.stream().flatMap(Selector::names),
         rule.clauses().stream().filter(Clause::negated).flatMap(Clause::passedKinds));

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.wire.Sighting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.CurrentArchive;
@@ -17,6 +16,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerNews;
+import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

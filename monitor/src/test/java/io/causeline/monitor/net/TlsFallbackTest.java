@@ -2,12 +2,12 @@ package io.causeline.monitor.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.monitor.TestCredentials;
 import io.causeline.ledger.security.RenewedCredentials;
+import io.causeline.monitor.TestCredentials;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -30,7 +30,8 @@ class TlsFallbackTest {
 
   private static boolean failsUnderBoringSsl(Tls tls, String cause) {
     SslHandler handler =
-        tls.handlerForAgent(InetAddress.getLoopbackAddress(), ByteBufAllocator.DEFAULT, Runnable::run);
+        tls.handlerForAgent(
+            InetAddress.getLoopbackAddress(), ByteBufAllocator.DEFAULT, Runnable::run);
     var channel = new EmbeddedChannel(handler);
     ((Promise<?>) handler.handshakeFuture()).tryFailure(new SSLException(cause));
     channel.finishAndReleaseAll();

@@ -1,6 +1,5 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.wire.Sighting;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
@@ -17,6 +16,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.PeerNews;
 import io.causeline.report.Report;
+import io.causeline.wire.Sighting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -14,7 +14,6 @@ import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Origin;
-import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package io.causeline.recorder.doubles;
 
-import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.Yielding;

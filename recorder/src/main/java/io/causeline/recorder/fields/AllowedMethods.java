@@ -34,7 +34,8 @@ public final class AllowedMethods {
 
   private static String pattern(String written) {
     String plain = written.replaceFirst("\\(\\)$", "").replaceAll("[$]+[.]?", ".");
-    if (!plain.matches("\\*|[\\p{javaJavaIdentifierPart}*]+(\\.[\\p{javaJavaIdentifierPart}*]+)+")) {
+    if (!plain.matches(
+        "\\*|[\\p{javaJavaIdentifierPart}*]+(\\.[\\p{javaJavaIdentifierPart}*]+)+")) {
       throw new IllegalArgumentException(
           "methods: '%s' must be CLASS.METHOD with the class's package, in which * is any text"
               .formatted(written));

@@ -1,6 +1,5 @@
 package io.causeline.recorder.fields;
 
-import java.util.function.Consumer;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,12 @@ public final class AppliedPlan {
     this(assigned, null, Namesakes.NONE, AllowedMethods.ONLY_HARMLESS, name -> {});
   }
 
-  public AppliedPlan(RecordingOrder assigned, @Nullable Sightings sightings, Namesakes namesakes, AllowedMethods methods, Consumer<String> foundName) {
+  public AppliedPlan(
+      RecordingOrder assigned,
+      @Nullable Sightings sightings,
+      Namesakes namesakes,
+      AllowedMethods methods,
+      Consumer<String> foundName) {
     this.foundName = foundName;
     namesNeeded = assigned.plan().allNamesNeeded();
     this.methods = sightings == null ? methods : methods.onRefusal(sightings::addRefusedMethod);

@@ -111,7 +111,9 @@ public final class ClassPath {
   private static boolean isInJdk(String written) {
     String nested = written.replace('.', '$');
     Module base = Object.class.getModule();
-    return (written.startsWith("java") && ModuleLayer.boot().modules().stream().anyMatch(it -> Class.forName(it, written) != null))
+    return (written.startsWith("java")
+            && ModuleLayer.boot().modules().stream()
+                .anyMatch(it -> Class.forName(it, written) != null))
         || base.getPackages().stream()
             .filter(base::isExported)
             .anyMatch(in -> Class.forName(base, in + "." + nested) != null);

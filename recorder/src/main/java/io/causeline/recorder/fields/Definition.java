@@ -16,6 +16,7 @@ public final class Definition {
 
   /** For each field, whether it leaves only as a keyed hash. */
   public final boolean[] hashed;
+
   public final boolean hashesAField;
 
   /** The role's place among those of its assignment, once this has been decoded. */

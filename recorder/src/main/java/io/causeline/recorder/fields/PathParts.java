@@ -122,7 +122,8 @@ final class PathParts {
     } else if (name.equals("name") && Constants.nameOfCaseClass(type) != PathPart.ABSENT) {
       return Constants.nameOfCaseClass(type);
     } else if (name.equals("message") && TypeNames.isFailedReply(type.getName())) {
-      return new Nested(new FieldPath(type, "status.exception.message", AllowedMethods.ONLY_HARMLESS));
+      return new Nested(
+          new FieldPath(type, "status.exception.message", AllowedMethods.ONLY_HARMLESS));
     } else if (name.equals("message") && Throwable.class.isAssignableFrom(type)) {
       Method getter = type.getMethod("getMessage");
       return Modules.isJdk(getter.getDeclaringClass())

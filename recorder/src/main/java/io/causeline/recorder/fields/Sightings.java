@@ -1,7 +1,7 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Log;
 import io.causeline.recorder.Application;
+import io.causeline.recorder.Log;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Sighting;
@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the agent's process which kinds and classes have turned up. An application thread only
@@ -110,7 +109,9 @@ public final class Sightings {
     }
     for (String method; (method = refusedMethods.poll()) != null; ) {
       if (known.putIfAbsent(method + "()", Sighting.ofRefusedMethod(method).encode()) == null) {
-        Log.warn("a rule calls a method that is no plain getter. To let it run, add the option methods=" + method);
+        Log.warn(
+            "a rule calls a method that is no plain getter. To let it run, add the option methods="
+                + method);
       }
     }
     return count == known.size()
@@ -118,8 +119,7 @@ public final class Sightings {
         : new ArrayList<>(known.values()).subList(count, known.size());
   }
 
-  private void describe(
-      String kind, String kindClass, EventKind event, String type, Class<?> met) {
+  private void describe(String kind, String kindClass, EventKind event, String type, Class<?> met) {
     String key = String.join(" ", kind, kindClass, event.name(), type);
     // A lambda's class has a new name in each run.
     if (known.size() < Sighting.COUNT_MAX && !known.containsKey(key) && !key.contains("/0x")) {

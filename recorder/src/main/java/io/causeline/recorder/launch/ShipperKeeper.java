@@ -1,6 +1,5 @@
 package io.causeline.recorder.launch;
 
-import io.causeline.recorder.fields.AllowedMethods;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import io.causeline.recorder.Log;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.ClassPath;
 import io.causeline.recorder.fields.Sightings;
 import io.causeline.recorder.ring.RecordingOrder;
@@ -203,7 +203,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
           byte[] encoded = Base64.getDecoder().decode(line.substring(Shipper.ASSIGN.length()));
           RecordingOrder assignment = RecordingOrder.decode(encoded);
           follower.follow(
-              assignment, classes.namesakesFor(assignment.plan(), recordWriter.sendFinder), classes::has);
+              assignment,
+              classes.namesakesFor(assignment.plan(), recordWriter.sendFinder),
+              classes::has);
           classes.namesWithAClass(assignment.plan()).forEach(sightings::addClass);
           worked = true;
           assigned = true;

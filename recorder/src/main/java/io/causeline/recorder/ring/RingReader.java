@@ -185,7 +185,9 @@ public final class RingReader {
     return amendment;
   }
 
-  /** Lets the application write over the records that have been taken, but for those to be wiped. */
+  /**
+   * Lets the application write over the records that have been taken, but for those to be wiped.
+   */
   public void release() {
     memory.setRelease(Ring.HEAD, toWipe == NONE ? head : toWipe);
   }

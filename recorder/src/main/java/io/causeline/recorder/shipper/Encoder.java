@@ -1,7 +1,7 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.ring.HalfWrittenSlots;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Losses;

@@ -172,7 +172,10 @@ final class RecordCopier {
   /** Copies the record that the ring has just taken, and returns the version of its plan. */
   int copy() {
     Readings known = readings[ring.assignment() % ASSIGNMENTS_KEPT];
-    if (known == null || known.hashesIds || ring.isAbandoned() || (known.number & 0xFF) != ring.assignment()) {
+    if (known == null
+        || known.hashesIds
+        || ring.isAbandoned()
+        || (known.number & 0xFF) != ring.assignment()) {
       ring.wipeLater();
     }
     if (ring.isAbandoned()) {

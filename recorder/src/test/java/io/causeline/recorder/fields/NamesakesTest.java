@@ -44,7 +44,12 @@ class NamesakesTest {
         RecorderTest.plan(1, List.of(), new Capture(EventKind.SEND, null, "Year", List.of()));
     var assignment = new RecordingOrder(1, new RecordingOrder.Node(1, 1, 1, 0, 0), plan, 0, false);
     RoleReader role =
-        new AppliedPlan(assignment, null, new Namesakes(Set.of("freight.Year"), search), AllowedMethods.ONLY_HARMLESS, name -> {})
+        new AppliedPlan(
+                assignment,
+                null,
+                new Namesakes(Set.of("freight.Year"), search),
+                AllowedMethods.ONLY_HARMLESS,
+                name -> {})
             .readerOf(new ActorState("Dock", "D-1", null, () -> ""));
 
     assertThat(Objects.requireNonNull(role.send(Year.of(1)).shape()).types())

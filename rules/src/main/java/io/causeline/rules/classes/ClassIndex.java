@@ -1,7 +1,5 @@
 package io.causeline.rules.classes;
 
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import io.causeline.wire.HarmlessMethods;
 import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
@@ -9,8 +7,10 @@ import io.github.classgraph.ClassGraph;
 import io.github.classgraph.ClassInfo;
 import io.github.classgraph.FieldInfo;
 import io.github.classgraph.ScanResult;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,11 +1,9 @@
 package io.causeline.rules.classes;
 
-import io.causeline.wire.HarmlessMethods;
-import java.util.TreeSet;
-import java.util.Set;
 import io.causeline.rules.Spelling;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
+import io.causeline.wire.HarmlessMethods;
 import io.causeline.wire.TypeNames;
 import io.github.classgraph.ClassInfo;
 import io.github.classgraph.FieldInfo;
@@ -18,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,9 @@ public final class Fields {
     return read(type, type.getName(), path);
   }
 
-  /** What the agent's option {@code methods} may have to name for the paths read since last time. */
+  /**
+   * What the agent's option {@code methods} may have to name for the paths read since last time.
+   */
   public List<String> takeMethodsToAllow() {
     List<String> taken = List.copyOf(methodsToAllow);
     methodsToAllow.clear();
@@ -92,7 +94,8 @@ public final class Fields {
   private Reach read(ClassInfo type, String declaredAs, List<String> path) {
     // An abstract class's subclasses speak for it.
     if (membersOf(type).find(path.get(0)) != null
-        && (!(type.isAbstract() || type.isInterface()) || classes.concrete(type).findAny().isEmpty())) {
+        && (!(type.isAbstract() || type.isInterface())
+            || classes.concrete(type).findAny().isEmpty())) {
       noteCall(type.getName(), declaredAs, path.get(0));
     }
     return step(ClassIndex.simpleName(type), membersOf(type), path);

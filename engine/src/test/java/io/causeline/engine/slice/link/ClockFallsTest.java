@@ -176,7 +176,8 @@ class ClockFallsTest implements PieceSource, Post, Owners {
             0,
             OpenSince.UNKNOWN,
             Map.of(),
-            Set.of(), Map.of(),
+            Set.of(),
+            Map.of(),
             this));
   }
 

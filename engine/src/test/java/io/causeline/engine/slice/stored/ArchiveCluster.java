@@ -180,7 +180,8 @@ final class ArchiveCluster implements Owners {
             0,
             OpenSince.UNKNOWN,
             Map.of(),
-            Set.of(), Map.of(),
+            Set.of(),
+            Map.of(),
             this);
     running.values().forEach(it -> it.old.advance(situation, Long.MAX_VALUE, new Letters()));
     List<Monitor> holders = holders(present).stream().map(running::get).toList();

@@ -1,7 +1,5 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.ring.SegmentFile;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Activity;
@@ -18,6 +16,7 @@ import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Losses;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.ring.Yielding;
 import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
@@ -35,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
