@@ -47,9 +47,7 @@ with TillRun() as run:
         headers = change_headers(f"{run.url(paused)}/api/v1/{path}")
         run.pause(run.pid(paused))
         if not CONTROL:
-            connection.request(
-                "POST", f"/api/v1/{path}", json.dumps(first), headers
-            )
+            connection.request("POST", f"/api/v1/{path}", json.dumps(first), headers)
             try:
                 connection.getresponse()
             except TimeoutError:

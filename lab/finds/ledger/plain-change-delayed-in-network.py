@@ -37,7 +37,9 @@ with TillRun() as run, socket.create_server(("127.0.0.1", PORT + 90)) as proxy:
     run.up(PAID, 1)
     url = run.url(0) + "/api/v1/rules"
     for has_basis in False, True:
-        held = held_in_proxy(change_headers(url) if has_basis else {"Content-Type": "application/json"})
+        held = held_in_proxy(
+            change_headers(url) if has_basis else {"Content-Type": "application/json"}
+        )
         if CONTROL:
             pass_on(held)
         if http(url, {"name": "b", "text": LATER}, timeout=30)[0] != 200:

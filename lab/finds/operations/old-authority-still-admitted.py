@@ -45,7 +45,9 @@ with SecureRig() as rig:
     time.sleep(10)
     rig.require_ready()
     say("every folder is from a new authority, and the monitors accept it")
-    answer, session = call(old, None if CONTROL else session, "POST", "rules/clear", rig.client(0).basis())
+    answer, session = call(
+        old, None if CONTROL else session, "POST", "rules/clear", rig.client(0).basis()
+    )
     say("the old admin's `rules clear`:", answer)
     changed = "paid" not in rig.run("rules", "show", quiet=True).text
 print(f"{int(changed)} of 1 changes by the replaced authority's admin took effect")

@@ -19,21 +19,56 @@ ACK = "Payment sends Ack(k: k)"
 # Each rule's text, its misspelling and the right name, and what it must report with the misspelling.
 MISSPELT = {
     "never": ("never any sends NAME", "Refnud", "Refund", []),
-    "trigger": (f"when Dock sends NAME(k: k) must be preceded by {ACK} within 2s", "Relaese", "Release", []),
+    "trigger": (
+        f"when Dock sends NAME(k: k) must be preceded by {ACK} within 2s",
+        "Relaese",
+        "Release",
+        [],
+    ),
     "before": (f"{WHEN} must be preceded by any sends NAME(k: k) within 2s", "Akc", "Ack", []),
     "cause": (f"{WHEN} must be caused by any sends NAME(k: k) within 2s", "Akc", "Ack", []),
-    "after": (f"{WHEN} must be followed by any receives NAME(k: k) within 1s", "Relaese", "Release", []),
-    "not-before": (f"{WHEN} must not be preceded by any sends NAME(k: k) within 2s", "Refnud", "Refund", []),
-    "not-after": (f"{WHEN} must not be followed by any sends NAME(k: k) within 1s", "Refnud", "Refund", []),
+    "after": (
+        f"{WHEN} must be followed by any receives NAME(k: k) within 1s",
+        "Relaese",
+        "Release",
+        [],
+    ),
+    "not-before": (
+        f"{WHEN} must not be preceded by any sends NAME(k: k) within 2s",
+        "Refnud",
+        "Refund",
+        [],
+    ),
+    "not-after": (
+        f"{WHEN} must not be followed by any sends NAME(k: k) within 1s",
+        "Refnud",
+        "Refund",
+        [],
+    ),
     "unless": (
         f"{WHEN} must not be preceded by any sends Pay(k: k) unless any sends NAME(k: k) between within 2s",
         "Akc",
         "Ack",
         [],
     ),
-    "kind": (f"{WHEN} must be preceded by NAME sends Ack(k: k) within 2s", "Paymnet", "Payment", []),
-    "through": (f"{WHEN} must be preceded by any sends Pay(k: k) through NAME within 2s", "Paymnet", "Payment", []),
-    "declared": (f"{WHEN} must be preceded by Till sends Ack(k: k) within 2s", "Paymnet", "Payment", []),
+    "kind": (
+        f"{WHEN} must be preceded by NAME sends Ack(k: k) within 2s",
+        "Paymnet",
+        "Payment",
+        [],
+    ),
+    "through": (
+        f"{WHEN} must be preceded by any sends Pay(k: k) through NAME within 2s",
+        "Paymnet",
+        "Payment",
+        [],
+    ),
+    "declared": (
+        f"{WHEN} must be preceded by Till sends Ack(k: k) within 2s",
+        "Paymnet",
+        "Payment",
+        [],
+    ),
     "either": ('never any sends NAME or any sends Release(k: "bad")', "Refnud", "Refund", [None]),
 }
 RIGHT = f"""
@@ -59,7 +94,9 @@ def reported(rule: str) -> list[object]:
 
 
 def reasons(rule: str) -> str:
-    return " ".join(it["reason"] for it in gaps if rule in it["rules"] and it["cause"] == "unknown-class")
+    return " ".join(
+        it["reason"] for it in gaps if rule in it["rules"] and it["cause"] == "unknown-class"
+    )
 
 
 faults = []
@@ -79,7 +116,11 @@ with ProgramRun(rules(), "Quay.java") as run:
         faults.append("a rule with right names is not decided")
     if any({"k": "good"} in it.get("keys", []) for it in gaps if "some-ack" in it["rules"]):
         faults.append("an alternative that matched did not decide its trigger")
-    if reported("cleared") or "Waybill" not in reasons("cleared") or "Seize" not in reasons("seized"):
+    if (
+        reported("cleared")
+        or "Waybill" not in reasons("cleared")
+        or "Seize" not in reasons("seized")
+    ):
         faults.append("a class that is not deployed yet has no gap")
 
     print("before the second service:", "; ".join(faults) or "all is right")

@@ -29,7 +29,9 @@ with ProgramRun(RULES, "Jobs.java") as run:
     time.sleep(8)
     status = run.causeline("status")
     reported = sorted(it["rule"] for it in run.read("reports"))
-    unchecked = {rule for gap in run.read("gaps") if gap["cause"] == "unreadable" for rule in gap["rules"]}
+    unchecked = {
+        rule for gap in run.read("gaps") if gap["cause"] == "unreadable" for rule in gap["rules"]
+    }
     kept = len(jobs.lines("ITEMS 1"))
     print(check.text, status, *jobs.lines("causeline"), sep="\n")
 

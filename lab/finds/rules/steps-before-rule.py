@@ -49,9 +49,7 @@ with FleetRun(BEFORE) as run:
     began = time.time()
     body = json.dumps({"name": "both.rules", "text": BEFORE + ADDED}).encode()
     address = f"http://127.0.0.1:{run.api_port(0)}/api/v1/rules"
-    urllib.request.urlopen(
-        urllib.request.Request(address, body, change_headers(address))
-    )
+    urllib.request.urlopen(urllib.request.Request(address, body, change_headers(address)))
     time.sleep(0.7)
     # Release is each entity's fifth step after Book: too late for one rule, and fine for the other.
     for key in KEYS:

@@ -85,7 +85,7 @@ public record RecorderConfig(
   public static RecorderConfig parse(String options) {
     Map<String, String> given = given(options);
     var unused = LinkHosts.parse(given.get("link-hosts"));
-    var alsoUnused = AllowedMethods.parse(given.get("methods"));
+    var unusedMethods = AllowedMethods.parse(given.get("methods"));
     String monitors = given.getOrDefault("monitors", "");
     String name = given.get("name");
     RecorderConfig defaults =

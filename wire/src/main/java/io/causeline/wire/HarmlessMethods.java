@@ -95,7 +95,7 @@ public final class HarmlessMethods {
     }
   }
 
-  /** How the agent's option {@code methods} names a method. A shell would expand a dollar sign. */
+  /** How the agent's option names a method. A shell would expand a dollar sign. */
   public static String nameInOption(String className, String method) {
     return className.replaceFirst("[$]+$", "").replace('$', '.') + "." + method;
   }

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@SuppressWarnings({"UnusedVariable", "UnusedMethod"}) // They are read as a rule would read them.
+// They are read as a rule would read them.
+@SuppressWarnings({"UnusedVariable", "UnusedMethod", "InfiniteRecursion", "UnnecessaryLambda"})
 class AllowedMethodsTest {
   private int calls;
   private final List<String> refused = new ArrayList<>();

@@ -112,7 +112,7 @@ class KilledSegmentTest {
         recordWriter.record(context, context.current(), RecordKind.STEP, new Pay(number), 0, 0);
       }
       assertThat(secretsInRing()).isPositive();
-      pass(random.nextInt(2) * 10);
+      pass(random.nextInt(2) * 10L);
     }
 
     assertThat(shipped(0, key).entries())
