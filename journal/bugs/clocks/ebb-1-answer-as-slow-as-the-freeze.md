@@ -6,4 +6,6 @@
 
 **Cause.** [tide-1](tide-1-slow-answer-hides-a-freeze.md)'s fix waits only after an answer that seems slow both ways. This one seems to have come back at once from a monitor that read the ping late.
 
-**State.** Open. `lab/finds/run ebb-1` shows it. In `MeasuredClock.sample`, the upper bound alone should make an answer vague. But then a monitor that reads pings 50 ms late holds its nodes' batches back for up to 1.1 s, again and again. That needs the tests of overload, and was not tried.
+**Fix.** Only the upper bound of an answer counts for the wait. See [both sides](../../decisions/times-bounded-from-both-sides.md).
+
+**Tests.** `PingsTest.slowAnswersDoNotVouchForAFrozenNode`, seen failing, and `lab/finds/run ebb-1`.

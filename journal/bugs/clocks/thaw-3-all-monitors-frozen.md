@@ -14,3 +14,5 @@
 
 **What remains (thaw-3-unseen).** A node must see the step as one that no slew explains, which is over a tenth of the time since its last answer. One that was cut off for long does not.
 Cluster time is not made up either, so a deadline that spans the freeze is reported that much later, and the times in reports stay behind.
+
+The first part was fixed later, with the bounds from [both sides](../../decisions/times-bounded-from-both-sides.md). The second is an assumption.

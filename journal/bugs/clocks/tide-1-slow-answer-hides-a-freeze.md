@@ -18,3 +18,5 @@
 **Cost.** When a link turns slow, or a monitor states a large error, a node's batches wait once for up to 1.1 s.
 
 **What remains (tide-1-lasting).** If the answers stay slow for longer, the batches leave with their small error. A lasting delay that equals the freeze, to 50 ms, looks like a monitor that reads late.
+
+That was fixed later, by bounding times from [both sides](../../decisions/times-bounded-from-both-sides.md).

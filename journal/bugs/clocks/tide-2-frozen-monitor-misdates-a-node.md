@@ -19,3 +19,5 @@ To let a monitor answer only once its peers have confirmed its time would delay 
 
 **tide-2-gap.** The node's clock was right, but it gets a `clock-wrong` gap if the step is over 500 ms. One stale answer is enough, as [gale-2](gale-2-frozen-leader-sets-time-back.md) showed. If the monitor stays stale for 300 ms, the node also tells of a [standstill](../../decisions/standstills.md) that never was.
 To avoid both, the agent would have to keep its time and ask a second monitor. That was not built.
+
+Both were fixed later, by bounding times from [both sides](../../decisions/times-bounded-from-both-sides.md).

@@ -1,4 +1,4 @@
-# K6b: a report that assumes `history` or `no outside order` can be false (open)
+# K6b: a report that assumes `history` or `no outside order` can be false
 
 **Found in** the project's own records. The examination of the leads showed both on real processes.
 

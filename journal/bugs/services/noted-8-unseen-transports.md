@@ -11,4 +11,4 @@
 **Why the rest is not.** A program that writes the second topic without reading the first leaves the same records, and the reports are then true.
 Letting each read with no known write fit every write of any topic would make suspects of the races of all who read a topic from outside. The other transports each need hooks of their own, and none were added.
 
-It is open. `lab/finds/run noted-8` shows it.
+It is an [assumption](../../decisions/what-cannot-be-known.md). `lab/finds/run noted-8` shows it.

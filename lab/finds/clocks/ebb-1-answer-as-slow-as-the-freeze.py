@@ -2,10 +2,11 @@
 """ebb-1. A frozen clock on an application's machine gives no false report and no miss.
 
 As tide-1, but for half a second the monitor's answers are only 25 ms slower than the freeze of 0.4 s
-was long. Such an answer fits the wrong clock, yet does not count as vague. Twenty orders are closed
-over 2.1 s after their booking, under a window of 2 s.
+was long. Such an answer fits the wrong clock, and seems to have come back at once.
+Twenty orders are closed over 2.1 s after their booking, under a window of 2 s.
 
-CONTROL=1 delays no answer. An argument gives another delay in seconds. It needs root and a C compiler.
+CONTROL=1 delays no answer. Two arguments give another delay and how long it lasts, in seconds.
+It needs root and a C compiler.
 """
 
 import asyncio
@@ -35,6 +36,7 @@ rule soon {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 DELAY = 0 if CONTROL else float(sys.argv[1]) if sys.argv[1:] else 0.425
+LASTS = float(sys.argv[2]) if sys.argv[2:] else 0.5
 PROXY_PORT, PROXY_HOST = PORT + 90, "127.0.0.99"
 slow_until = 0
 
@@ -78,7 +80,7 @@ with Machines(RULES, size=1) as run:
     till.signal(signal.SIGSTOP)
     time.sleep(0.41)
     clocks.change(-0.4, -0.4)
-    slow_until = time.time() + 0.5
+    slow_until = time.time() + LASTS
     till.tell("\n".join(f"{key} Close@own:till" for key in KEYS))
     say(f"each order is closed at least {time.time() - booked:.2f} s after its booking")
     till.signal(signal.SIGCONT)

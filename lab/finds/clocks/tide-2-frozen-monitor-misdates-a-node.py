@@ -6,16 +6,18 @@ tells its old time, as exact, to the node that it serves. That node's orders are
 node within milliseconds, which the rule allows.
 
 With the argument "gap" the freeze takes 0.6 s, and that node, whose clock is right, must get no
-`clock-wrong` gap.
+`clock-wrong` gap. With "shared", that node is frozen along with its monitor.
 
 CONTROL=1 lets its clocks run on. It needs root and a C compiler.
 """
 
 import re
+import signal
 import sys
 import time
 
 sys.dont_write_bytecode = True
+from clocks import Clocks
 from harness.network import blackhole
 from harness.processes import execute
 from harness.reports import reported
@@ -30,7 +32,9 @@ rule prompt {
 }
 """
 SEEKS_GAP = sys.argv[1:] == ["gap"]
+SHARED = sys.argv[1:] == ["shared"]
 FROZEN = 0.6 if SEEKS_GAP else 0.3
+dock_was_behind = {}
 
 
 def connections(pid):
@@ -51,11 +55,18 @@ def strike(monitor, number):
     for port in ports:
         blackhole(True, "dport", port)
     run.pause(monitor)
+    if SHARED:
+        dock.signal(signal.SIGSTOP)
     time.sleep(FROZEN + 0.01)
     run.clocks[monitor].change(*([] if CONTROL else [-FROZEN, -FROZEN]))
+    if SHARED:
+        dock_clocks.change(*([] if CONTROL else [-FROZEN, -FROZEN]))
+        dock.signal(signal.SIGCONT)
     run.resume(monitor)
     for order in range(50):
-        dock.tell(f"order-{number}-{order} Book@own:dock Close@{desk}")
+        key = f"order-{number}-{order}"
+        dock_was_behind[key] = -dock_clocks.wall_ahead / 1e9
+        dock.tell(f"{key} Book@own:dock Close@{desk}")
         time.sleep(0.02)
     for port in ports:
         blackhole(False, "dport", port)
@@ -64,7 +75,8 @@ def strike(monitor, number):
 enter_own_network()
 with Machines(RULES) as run:
     desk = f"desk:shop@{run.member_address(1)}"
-    dock, till = run.member("dock"), run.member("till", 1)
+    dock_clocks = Clocks(run.work, "dock")
+    dock, till = run.member("dock", 0, dock_clocks), run.member("till", 1)
     dock.tell(f"first Hop@own:dock Close@{desk}")
     till.wait_for("got Close")
     for number in range(3):
@@ -82,7 +94,7 @@ if SEEKS_GAP:
     needless = [gap for gap in gaps if gap["cause"] == "clock-wrong"]
     print(f"{len(needless)} gaps say that a node's clock was wrong")
     sys.exit(1 if needless else 0)
-took = [times["Close", key] - times["Book", key] for key in reported(reports, "prompt")]
+took = [times["Close", key] - times["Book", key] - dock_was_behind[key] for key in reported(reports, "prompt")]
 false = [it for it in took if it < 0.1]
 print(f"Of 150 orders, {len(false)} were reported although they were closed within 0.1 s")
 sys.exit(1 if false else 0)

@@ -206,7 +206,7 @@ final class RunningStages implements AutoCloseable {
 
   private static SendTiming timing(Topic topic) {
     return switch (topic) {
-      case HEARTBEAT, PIECES_HELD, WARNINGS -> SendTiming.AHEAD;
+      case HEARTBEAT, PIECES_HELD, WARNINGS, TIME_ASKED, TIME_TOLD -> SendTiming.AHEAD;
       case PIECE, FETCHED_PIECE -> SendTiming.GATHERED;
       case FETCH_ANSWERED, CHAIN_PART -> SendTiming.AT_ONCE;
       case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER, STORY -> SendTiming.PROMPT;

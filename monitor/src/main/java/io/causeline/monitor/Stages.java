@@ -61,7 +61,8 @@ public final class Stages {
           Topic.FOR_SLICE_OWNER,
           Topic.FOR_KEY_OWNER,
           Topic.CHAIN_PART_WANTED,
-          Topic.CHAIN_PART);
+          Topic.CHAIN_PART,
+          Topic.TIME_ASKED);
 
   final Surroundings around;
   final NodeMarks marks = new NodeMarks();
@@ -266,6 +267,8 @@ public final class Stages {
       case CHAIN_PART -> keeper.partReceived(body);
       case STORY -> storyMail.accept(peer, body);
       case WARNINGS -> runaways.received(peer, body);
+      case TIME_ASKED -> intake.time().asked(peer, body);
+      case TIME_TOLD -> intake.time().answered(peer, body);
     }
   }
 

@@ -70,6 +70,15 @@ public final class Peers {
     return voters.size() / 2 + 1;
   }
 
+  List<String> otherVoters() {
+    return voters.stream().filter(name -> !name.equals(self)).toList();
+  }
+
+  /** How many of those make a majority, together with this monitor if it votes. */
+  int othersForMajority() {
+    return voters.contains(self) ? majority() - 1 : majority();
+  }
+
   /** A member that has been admitted, and may not even have started, does not vote yet. */
   public void setMembers(List<String> names, List<String> voterNames) {
     members = names;

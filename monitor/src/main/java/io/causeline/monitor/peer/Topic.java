@@ -21,9 +21,12 @@ public enum Topic {
   /** What one monitor asks the others for the story of a key, or their answer. */
   STORY,
   /** The work that has run away on any monitor, as far as the sender knows. */
-  WARNINGS;
+  WARNINGS,
+  /** For a {@link ConfirmedTime}. */
+  TIME_ASKED,
+  TIME_TOLD;
 
-  public static final int PROTOCOL_VERSION = 10;
+  public static final int PROTOCOL_VERSION = 11;
 
   private static final Topic[] ALL = values();
 

@@ -96,7 +96,7 @@ class FrozenMonitorsTest {
     assertThat(machines).map(Machine::wrongBy).allMatch(micros -> micros < 30_000);
   }
 
-  /** The open find thaw-2-most. */
+  /** This breaks an assumption: thaw-2-most. */
   @Test
   @EnabledIfSystemProperty(named = "open", matches = "true")
   void norDoVeryBriefOnesOfMostMonitors() {

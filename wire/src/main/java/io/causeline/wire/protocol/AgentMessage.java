@@ -141,8 +141,18 @@ public sealed interface AgentMessage {
   /** Asks for the time. {@code nonce} means nothing to the monitor. */
   record Ping(long nonce) implements AgentMessage {}
 
-  /** Answers a ping at once, with a time read after it came and that time's error bound. */
-  record Pong(long nonce, long time, long error) implements AgentMessage {}
+  /**
+   * Answers a ping with a time that most monitors have confirmed since it came, and that time's
+   * error bound.
+   *
+   * @param heldMicros from the ping's arrival to the reading of that time
+   */
+  record Pong(long nonce, long time, long error, long heldMicros) implements AgentMessage {
+    /** An answer that is given at once. */
+    public Pong(long nonce, long time, long error) {
+      this(nonce, time, error, 0);
+    }
+  }
 
   /**
    * Ends a node, after its last batch. The monitor stores the fact and closes the connection.

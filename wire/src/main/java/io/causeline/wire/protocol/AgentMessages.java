@@ -130,6 +130,7 @@ public final class AgentMessages {
       out.writeLong(pong.nonce());
       out.writeLong(pong.time());
       out.writeLong(pong.error());
+      out.writeLong(pong.heldMicros());
     } else if (message instanceof AgentMessage.Hello hello) {
       out.writeByte(HELLO);
       out.writeInt(MAGIC);
@@ -190,7 +191,7 @@ public final class AgentMessages {
       case ACK -> new AgentMessage.Ack(in.readLong());
       case RESEND -> new AgentMessage.Resend(in.readLong());
       case PING -> new AgentMessage.Ping(in.readLong());
-      case PONG -> new AgentMessage.Pong(in.readLong(), in.readLong(), in.readLong());
+      case PONG -> new AgentMessage.Pong(in.readLong(), in.readLong(), in.readLong(), in.readLong());
       case HELLO -> readHello(in);
       case WELCOME ->
           new AgentMessage.Welcome(

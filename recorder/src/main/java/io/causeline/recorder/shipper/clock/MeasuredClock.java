@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A round trip shows that the offset lies in an interval. The clock keeps the intersection of
  * all such intervals, widens it for drift as time passes, and uses its middle.
+ *
+ * <p>A monotonic clock can stand still, but never leaps. So an old lower bound stays true, while an
+ * old upper bound is only a good guess until a later round trip has {@linkplain #doubtNanos borne
+ * it out}.
  */
 public final class MeasuredClock {
   /** One part in 2,000 is the most that ntpd and systemd-timesyncd change a clock's pace. */
@@ -25,9 +29,6 @@ public final class MeasuredClock {
   /** In a shorter time between two measurements, the drift is too small to matter. */
   private static final long HINDSIGHT_NANOS_MIN = 60_000_000_000L;
 
-  /** A busy machine's round trips are often slower than its best by less than this. */
-  private static final long VAGUE_NANOS_MIN = 50_000_000;
-
   private final LongSupplier localNanos;
   private long offsetNanos;
 
@@ -41,7 +42,7 @@ public final class MeasuredClock {
   private long offsetBeforeSlew;
   private boolean paceIsVoted = true;
   private int samples;
-  private boolean vague;
+  private long lastHighestOffset;
   private @Nullable Hindsight hindsight;
 
   /** Null until the time is in use. */
@@ -99,11 +100,11 @@ public final class MeasuredClock {
     long highest = (time + error + 1) * 1000 - sentNanos;
     long jump = 0;
     hindsight = null;
+    lastHighestOffset = highest;
     if (samples++ > 0) {
       long elapsed = receivedNanos - measuredAt;
       long drift = drift(elapsed);
       long apart = Math.max(lowest - highestOffset, lowestOffset - highest);
-      vague = Math.min(highest - highestOffset, lowestOffset - lowest) > drift + VAGUE_NANOS_MIN;
       worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
       slewNanosLeft = Math.max(0, slewNanosLeft - elapsed);
       if (apart > elapsed / DRIFT_DIVISOR && apart <= elapsed / SLEW_DIVISOR) {
@@ -129,20 +130,33 @@ public final class MeasuredClock {
     lowestOffset = lowest;
     highestOffset = highest;
     measuredAt = receivedNanos;
-    if (shared != null) {
-      floor = now();
-    }
-    offsetNanos = lowest + (highest - lowest) / 2;
-    if (shared != null) {
-      shared.set(offsetNanos, floor);
-    }
-    worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
+    useMiddle();
     return jump == 0 ? 0 : micros(jump);
   }
 
-  /** Whether the last sample would have fitted as well if this clock had gone far wrong. */
-  boolean wasVague() {
-    return vague;
+  private void useMiddle() {
+    if (shared != null) {
+      floor = now();
+    }
+    offsetNanos = lowestOffset + (highestOffset - lowestOffset) / 2;
+    if (shared != null) {
+      shared.set(offsetNanos, floor);
+    }
+    worstErrorNanos = Math.max(worstErrorNanos, errorNanos(measuredAt));
+  }
+
+  /** The longest freeze of this clock that the last sample may have hidden, by a slow ping. */
+  long doubtNanos() {
+    return lastHighestOffset - highestOffset;
+  }
+
+  /** Allows for such a freeze from now on. Returns how far off recent times may have been. */
+  int admitDoubt() {
+    long error = lastHighestOffset - offsetNanos;
+    worstErrorNanos = Math.max(worstErrorNanos, error);
+    highestOffset = lastHighestOffset;
+    useMiddle();
+    return micros(error);
   }
 
   /** Null unless the last sample came after a long time, and showed neither a jump nor a slew. */

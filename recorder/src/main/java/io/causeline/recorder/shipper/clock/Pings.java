@@ -15,14 +15,25 @@ import org.jspecify.annotations.Nullable;
  * and only a monitor can tell. So a batch waits for the answer to a ping that was sent after the
  * batch was made, and if that answer shows a jump, the batch states it as its clock's error. If
  * cluster time may have stood still, the batch waits until that is known, so as to tell of it.
- * After a vague answer, which could hide a jump, it waits a while for a better one.
+ *
+ * <p>If the ping itself was slow, its answer could hide a jump. The batch then waits for a better
+ * one, since any later answer vouches for it as well. If none comes, it states what the answers
+ * allow. See journal/decisions/times-bounded-from-both-sides.md.
  */
 public final class Pings {
   private static final long PING_EVERY = MILLISECONDS.toNanos(250);
   private static final int QUICK_PINGS = 4;
 
-  /** A monitor that has caught up after a freeze gives vague answers for a second. */
+  /** A busy machine's pings are often slower than its best by less than this. */
+  private static final long DOUBT_IGNORED = MILLISECONDS.toNanos(50);
+
+  /** A monitor that has caught up after a freeze is unsure of the time for a second. */
   private static final long BETTER_ANSWER_AWAITED = MILLISECONDS.toNanos(1100);
+
+  /** A batch that states much more than this counts as lost, and had better be late. */
+  private static final long GRAVE_DOUBT = MILLISECONDS.toNanos(400);
+
+  private static final long AWAITED_IN_GRAVE_DOUBT = MILLISECONDS.toNanos(30_000);
 
   /** A ping on its way, and the number after the last batch that its answer confirms. */
   private record Sent(long nonce, long confirms) {}
@@ -39,8 +50,11 @@ public final class Pings {
   /** No batch from this one on has left, so each can still be changed. */
   private long offered;
 
-  private boolean vague;
-  private long vagueSince;
+  private boolean inDoubt;
+  private long inDoubtSince;
+  private long mildSince;
+  private boolean wantsOtherMonitor;
+  private long connectedAt;
   private boolean holdsBack;
   private long pingAt;
 
@@ -63,12 +77,22 @@ public final class Pings {
     return holdsBack;
   }
 
+  /** Whether this monitor's answers have been so slow that records would be lost by them. */
+  public boolean wantsOtherMonitor() {
+    return wantsOtherMonitor;
+  }
+
   public boolean isWaiting() {
     return !unanswered.isEmpty();
   }
 
   public void connected(long now) {
     unanswered.clear();
+    // An outage does not use up the wait for a better answer.
+    inDoubtSince = wantsOtherMonitor ? inDoubtSince : now;
+    mildSince = now;
+    connectedAt = now;
+    wantsOtherMonitor = false;
     pingAt = now;
   }
 
@@ -107,9 +131,12 @@ public final class Pings {
 
   public void answered(AgentMessage.Pong pong, MeasuredClock clock, long now) {
     long received = clock.localNanos();
-    int jump = clock.sample(pong.nonce(), received, pong.time(), pong.error());
+    // The monitor's wait is no part of the round trip.
+    long sent = pong.nonce() + Math.min(pong.heldMicros() * 1000, received - pong.nonce());
+    int jump = clock.sample(sent, received, pong.time(), pong.error());
+    jump = Math.max(jump, weighDoubt(clock, now));
     Notice.Standstill standstill =
-        watch.sample(pong.nonce(), received, pong.time(), pong.error(), clock.aheadMicros());
+        watch.sample(sent, received, pong.time(), pong.error(), clock.aheadMicros());
     int doubt = Math.max(jump, watch.disputedMicros(clock.aheadMicros()));
     if (doubt > 0) {
       spool.widenClockError(offered, doubt);
@@ -124,10 +151,24 @@ public final class Pings {
     while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
       answeredFor = unanswered.removeFirst().confirms();
     }
-    vagueSince = vague ? vagueSince : received;
-    vague = clock.wasVague();
-    holdsBack = watch.isUndecided() || (vague && received - vagueSince < BETTER_ANSWER_AWAITED);
+    holdsBack = watch.isUndecided() || inDoubt;
     confirmed = holdsBack ? confirmed : answeredFor;
-    pingAt = isSettled(clock) ? pingAt : now;
+    // A monitor that read one ping late is running now, so this is the best time for the next.
+    boolean asksAgain = inDoubt && unanswered.isEmpty() && received - pong.nonce() > DOUBT_IGNORED;
+    pingAt = asksAgain || !isSettled(clock) ? now : pingAt;
+  }
+
+  /** Decides whether batches wait for a better answer. Returns the error that they must state. */
+  private int weighDoubt(MeasuredClock clock, long now) {
+    long doubt = clock.doubtNanos();
+    inDoubtSince = inDoubt ? inDoubtSince : now;
+    long waited = now - inDoubtSince;
+    mildSince = inDoubt && doubt <= GRAVE_DOUBT ? mildSince : now;
+    inDoubt =
+        doubt > DOUBT_IGNORED
+            && now - mildSince < BETTER_ANSWER_AWAITED
+            && waited < AWAITED_IN_GRAVE_DOUBT;
+    wantsOtherMonitor = inDoubt && Math.min(waited, now - connectedAt) >= BETTER_ANSWER_AWAITED;
+    return doubt > DOUBT_IGNORED && !inDoubt ? clock.admitDoubt() : 0;
   }
 }

@@ -14,6 +14,9 @@ final class StandstillWatch {
   /** Linux lets nobody change a clock's pace by more than one part in this. */
   private static final long SLEW_DIVISOR = 10;
 
+  /** With no answer for longer than this, a slew cannot be told from a standstill. */
+  private static final long UNWATCHED_NANOS = 1_000_000_000;
+
   /** One monitor that was frozen alone has caught up with the others by then. */
   private static final long CATCH_UP_NANOS = 300_000_000;
 
@@ -28,12 +31,7 @@ final class StandstillWatch {
    * microseconds.
    */
   private record Trip(
-      long receivedNanos, long lowest, long highest, long earliest, long latest, long ahead) {
-    /** The lowest that a slew could make the offset at this local time. */
-    long lowestAt(long nanos) {
-      return lowest - Math.abs(nanos - receivedNanos) / SLEW_DIVISOR;
-    }
-  }
+      long receivedNanos, long lowest, long highest, long earliest, long latest, long ahead) {}
 
   private final Deque<Dispute> disputes = new ArrayDeque<>();
 
@@ -46,6 +44,10 @@ final class StandstillWatch {
   /** When its ping was sent. No later slew can explain the fall. */
   private long fellAt;
 
+  /** The part of the time since {@code before} in which no slew is allowed for. */
+  private long unwatchedNanos;
+
+  private long answeredAt;
   private boolean undecided;
 
   /**
@@ -57,9 +59,13 @@ final class StandstillWatch {
     long lowest = (time - error) * 1000 - receivedNanos;
     long highest = (time + error + 1) * 1000 - sentNanos;
     Trip trip = new Trip(receivedNanos, lowest, highest, time - error, time + error, aheadMicros);
+    if (before != null && fall == null) {
+      unwatchedNanos += Math.max(0, receivedNanos - answeredAt - UNWATCHED_NANOS);
+    }
+    answeredAt = receivedNanos;
     Trip old = before == null ? trip : before;
-    boolean isDown = highest < old.lowestAt(fall == null ? sentNanos : fellAt);
-    boolean isUp = lowest >= old.lowestAt(fall == null ? receivedNanos : fellAt);
+    boolean isDown = highest < lowestAt(old, fall == null ? sentNanos : fellAt);
+    boolean isUp = lowest >= lowestAt(old, fall == null ? receivedNanos : fellAt);
     if (isDown && fall == null) {
       fall = trip;
       fellAt = sentNanos;
@@ -68,14 +74,21 @@ final class StandstillWatch {
     disputes.removeIf(dispute -> sentNanos - dispute.untilNanos > 0);
     boolean hadTime = fall != null && sentNanos - fall.receivedNanos >= CATCH_UP_NANOS;
     boolean stays = isDown && hadTime;
+    long lostNanos = old.highest + unwatchedNanos / MeasuredClock.DRIFT_DIVISOR - lowest;
     if (isUp || stays) {
       before = trip;
       fall = null;
+      unwatchedNanos = 0;
     }
     undecided = fall != null && !hadTime;
-    return stays
-        ? new Notice.Standstill(old.earliest, trip.latest, (old.highest - lowest) / 1000 + 1)
-        : null;
+    return stays ? new Notice.Standstill(old.earliest, trip.latest, lostNanos / 1000 + 1) : null;
+  }
+
+  /** The lowest that a slew or drift could have made a trip's offset by this local time. */
+  private long lowestAt(Trip trip, long nanos) {
+    long elapsed = Math.abs(nanos - trip.receivedNanos);
+    long watched = Math.min(elapsed, Math.max(UNWATCHED_NANOS, elapsed - unwatchedNanos));
+    return trip.lowest - watched / SLEW_DIVISOR - (elapsed - watched) / MeasuredClock.DRIFT_DIVISOR;
   }
 
   /** How far this offset is too low, if the recent falls were only one monitor's. */

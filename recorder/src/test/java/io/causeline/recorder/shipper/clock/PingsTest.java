@@ -14,18 +14,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node's pings and batches, beside a monitor that answers within a millisecond while it runs. */
 class PingsTest {
+  private record OnItsWay(int arrivesAt, AgentMessage.Ping ping) {}
+
   private record Answer(int arrivesAt, AgentMessage.Pong pong) {}
 
   private final Spool spool = new Spool(Spool.BYTES_MIN);
   private final Pings pings = new Pings(spool);
   private final BatchWriter writer = new BatchWriter(1);
-  private final Queue<AgentMessage.Ping> unanswered = new ArrayDeque<>();
+  private final Queue<OnItsWay> unanswered = new ArrayDeque<>();
   private final List<Standstill> told = new ArrayList<>();
   private long localNanos;
   private long clusterMicros = 1_800_000_000_000_000L;
@@ -34,7 +35,11 @@ class PingsTest {
   private final List<Long> wrongBy = new ArrayList<>();
   private int millis;
   private int delayMillis;
+  private int pingDelayMillis;
+  private int heldMillis;
   private int answersFrom;
+  private boolean staleAndTold;
+  private int worstError;
   private long staleMicros;
   private int misdated;
   private int lastError;
@@ -85,9 +90,12 @@ class PingsTest {
     assertThat(told).isEmpty();
   }
 
-  /** The answers come together, one by one, or so that the first seems to have been quick. */
+  /**
+   * The answers come together, one by one, so that the first seems to have been quick, or as late
+   * as the freeze was long. Some stay slow for longer than batches wait.
+   */
   @ParameterizedTest
-  @CsvSource({"700, 0", "1000, 600", "500, 0"})
+  @CsvSource({"700, 0", "1000, 600", "500, 0", "500, 425", "5000, 600", "5000, 425", "40000, 600"})
   void slowAnswersDoNotVouchForAFrozenNode(int slowFor, int delay) {
     for (int phase = 0; phase < 200; phase += 20) {
       run(3_000 + phase);
@@ -103,11 +111,55 @@ class PingsTest {
     assertThat(told).isEmpty();
   }
 
-  /** The open find tide-1-lasting. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void norDoAnswersThatStaySlow() {
-    slowAnswersDoNotVouchForAFrozenNode(5_000, 600);
+  void pingsThatAreReadLateForAWhileCostOnlyTime() {
+    pingDelayMillis = 700;
+    run(10_000);
+    assertThat(pings.wantsOtherMonitor()).isTrue();
+    pingDelayMillis = 0;
+    run(1_500);
+
+    assertThat(worstError).isLessThan(10_000);
+    assertThat(spool.next() - sent).isLessThan(3);
+  }
+
+  @Test
+  void anOutageAmongSuchPingsLosesNoRecords() {
+    pingDelayMillis = 700;
+    run(1_000);
+    pings.connected(localNanos);
+    pingDelayMillis = Integer.MAX_VALUE / 2;
+    unanswered.clear();
+    run(40_000);
+    unanswered.clear();
+    pings.connected(localNanos);
+    pingDelayMillis = 700;
+    run(1_000);
+    pingDelayMillis = 0;
+    run(1_500);
+
+    assertThat(worstError).isLessThan(30_000);
+    assertThat(spool.next() - sent).isLessThan(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 3000", "700, 35000"})
+  void aLinkThatStaysSlowIsAllowedForAndThenCostsNoWait(int delay, int duration) {
+    pingDelayMillis = delay;
+    run(duration);
+
+    assertThat(misdated).isZero();
+    assertThat(lastError).isBetween(delay * 490, delay * 520);
+    assertThat(spool.next() - sent).isLessThan(4 + delay / 100);
+  }
+
+  @Test
+  void aMonitorsWaitForItsPeersCostsNoAccuracy() {
+    heldMillis = 40;
+    run(100_000);
+
+    assertThat(misdated).isZero();
+    assertThat(worstError).isLessThan(2_000);
   }
 
   @Test
@@ -130,23 +182,35 @@ class PingsTest {
     assertThat(lastError).isLessThan(10_000);
   }
 
-  /** The open find tide-2-shared. */
-  @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void soIsItsTimeAfterAFreezeThatTheNodeHasShared() {
-    clusterMicros += 300_000;
+  /** The monitor's peers have shown that it may be behind, and it says so. */
+  @ParameterizedTest
+  @CsvSource({"300000", "0"})
+  void soIsItsTimeAfterAFreezeThatTheNodeMayHaveShared(long sharedMicros) {
+    clusterMicros += sharedMicros;
+    staleAndTold = true;
     oneMonitorsStepBackIsInDoubtUntilItsPeersMustHaveBeenHeard();
+
+    assertThat(told).isEmpty();
+    assertThat((long) worstError).isLessThan(sharedMicros + 10_000);
   }
 
-  /** The open find thaw-3-unseen. The node has no answer for 20 s, and 0.8 s of them are lost. */
+  /** The node has no answer for 20 s, and 0.8 s of them are lost. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void oneIsToldThoughTheNodeWasCutOff() {
     localNanos += 20_000_000_000L;
     clusterMicros += 19_200_000;
     run(2_000);
 
-    assertThat(told).isNotEmpty();
+    assertThat(told).singleElement().matches(it -> it.micros() >= 800_000);
+  }
+
+  @Test
+  void driftInThatTimeIsNoStandstill() {
+    localNanos += 2_000_000_000_000L;
+    clusterMicros += 1_999_100_000;
+    run(2_000);
+
+    assertThat(told).isEmpty();
   }
 
   private void run(int duration) {
@@ -158,9 +222,11 @@ class PingsTest {
     for (int left = duration; left > 0; left--) {
       localNanos += nanosHere;
       clusterMicros += microsThere;
-      while (microsThere > 0 && !unanswered.isEmpty()) {
+      while (microsThere > 0 && !unanswered.isEmpty() && unanswered.element().arrivesAt <= millis) {
+        long error = staleAndTold ? staleMicros / 2 : 0;
+        long time = clusterMicros - staleMicros + error;
         var pong =
-            new AgentMessage.Pong(unanswered.remove().nonce(), clusterMicros - staleMicros, 0);
+            new AgentMessage.Pong(unanswered.remove().ping.nonce(), time, error, heldMillis * 1000L);
         answers.add(new Answer(Math.max(answersFrom, millis + delayMillis), pong));
       }
       while (!answers.isEmpty() && answers.element().arrivesAt() <= millis) {
@@ -172,11 +238,12 @@ class PingsTest {
       }
       AgentMessage.Ping ping = pings.due(clock, localNanos);
       if (ping != null) {
-        unanswered.add(ping);
+        unanswered.add(new OnItsWay(millis + pingDelayMillis + heldMillis, ping));
       }
       for (; sent < pings.confirmed(); sent++) {
         BatchHeader header = BatchHeader.read(spool.get(sent));
         lastError = header.clockErrorMicros();
+        worstError = Math.max(worstError, lastError);
         misdated += wrongBy.get((int) sent) > lastError + 2_000 ? 1 : 0;
         firstToldAt = told.isEmpty() ? header.since() : firstToldAt;
         header.notices().forEach(notice -> told.add((Standstill) notice));

@@ -1,0 +1,54 @@
+# A batch's times are bounded from both sides
+
+**Problem.** Five finds had one cause. A machine that is frozen with its clocks dates its next events too early, and only a later ping can show that.
+The agent believed any answer that fitted its old upper bound ([ebb-1](../bugs/clocks/ebb-1-answer-as-slow-as-the-freeze.md), [tide-1-lasting](../bugs/clocks/tide-1-slow-answer-hides-a-freeze.md)),
+and a monitor that had been frozen itself gave its stale time as exact ([tide-2-shared, tide-2-gap](../bugs/clocks/tide-2-frozen-monitor-misdates-a-node.md)).
+After a long silence, any fall passed for a slew ([thaw-3-unseen](../bugs/clocks/thaw-3-all-monitors-frozen.md)).
+
+**The idea.** A monotonic clock stalls, but never leaps, so its offset from cluster time only grows. A lower bound therefore holds from its ping on, and an upper bound only up to its ping.
+Any later quick answer vouches for all earlier batches. So waiting costs time, and never a record.
+
+## At the node
+
+A ping that was over 50 ms slower than the clock's upper bound allows leaves a doubt. The batches wait, and the node pings again at once.
+
+| The doubt | Then |
+|---|---|
+| Ends with a quick answer | The batches leave, with their small error or with the jump that it shows |
+| Stays under 400 ms for 1.1 s | The clock gives up its old upper bound, and the batches state what the answer allows |
+| Is over 400 ms | That would lose the records. The node tries each other monitor for 1.1 s, and gives up after 30 s |
+
+| Option | Why not |
+|---|---|
+| State every answer's bound, with no tolerance | On paper only. Monitors gather pings and read in rounds, so every batch would state milliseconds or tens of them. Short windows that are rightly decided today would be close calls |
+| Give up after 3 s | On paper only. An overload in which pings take 0.5 s would turn late records into lost ones |
+| One wait for both sizes of doubt | **Built, and failed its test.** As a queue of pings drains, the doubt falls through 400 ms when the wait is long over. The batches stated 398 ms, half a second before an exact answer came |
+| Count an outage as waiting | The first slow answer of a cold monitor would lose the whole outage's records |
+
+## At the monitor
+
+A pong waits until a majority has told its time since the ping came (`ConfirmedTime`). If a peer's time is over 30 ms ahead, the pong's error reaches up to it. Pings share one question.
+The pong says for how long it was held, so the node's clock stays as exact as before: under 2 ms in `PingsTest` with a wait of 40 ms.
+
+| Option | Why not |
+|---|---|
+| Each agent pings two monitors | It doubles the connections and wakings, which are a fifth of a monitor's cost. Two monitors can also share one freeze |
+| Wait for the echo of an ordinary heartbeat | No new message, but heartbeats leave in the middle of a slice and are echoed by the next. Every batch would wait 150 ms |
+| Wait for any heartbeat that comes after the ping | Unsound. It may have been on its way since before the freeze |
+| Let a piece's holders refuse it if it seems old | They cannot tell a stale monitor from a slow link, and would refuse most in an overload |
+
+## After a silence
+
+`StandstillWatch` allows for a slew during the first second with no answer, and only for drift after that. A node whose clock is slewed fast while it is cut off now tells of a standstill that never was.
+That can only make close calls of deadlines within that much, and the node cannot tell the two apart.
+
+**Wrong guess.** The first form moved the old measurement's date forward by the silence. Pings that were sent early in a freeze of 60 s then seemed far from it, got a slew's allowance, and let 6 s of batches leave untold.
+
+## Tests
+
+Nine cases of `PingsTest` fail on the old agent. `ConfirmedTimeTest` has the monitor's side.
+`PingsTest.soIsItsTimeAfterAFreezeThatTheNodeHasShared` modelled a monitor that gives a stale time as exact, which no agent can notice. It now models the new answer, with the same demand,
+and `lab/finds/run tide-2-shared` runs both sides on real processes. ebb-1, tide-1-lasting and tide-2-gap pass too.
+
+In the simulation the new messages take no time, since its agents ping only once. When they drew from a seed's dice, every schedule changed, and five tests with fixed seeds failed in ways that have nothing to do with clocks:
+a late gap over time that had been read as healthy, and late checking that left a trigger. Those are faults of late checking and of the leader's gaps under another schedule.
