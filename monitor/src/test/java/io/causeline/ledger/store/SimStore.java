@@ -53,7 +53,8 @@ public final class SimStore implements AutoCloseable {
     this.members = members;
     try {
       dir = Files.createTempDirectory("causeline-sim");
-      NativeLibraries.loadFrom(Path.of("target", "native").toAbsolutePath());
+      // Tests run in several JVMs at once, and each unpacks the libraries anew.
+      NativeLibraries.loadFrom(Path.of("target", "native", Long.toString(ProcessHandle.current().pid())).toAbsolutePath());
       store = new Store(dir, true);
     } catch (IOException | RocksDBException e) {
       throw new IllegalStateException(e);
