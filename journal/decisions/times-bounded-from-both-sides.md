@@ -48,7 +48,7 @@ That can only make close calls of deadlines within that much, and the node canno
 
 Nine cases of `PingsTest` fail on the old agent. `ConfirmedTimeTest` has the monitor's side.
 `PingsTest.soIsItsTimeAfterAFreezeThatTheNodeHasShared` modelled a monitor that gives a stale time as exact, which no agent can notice. It now models the new answer, with the same demand,
-and `lab/finds/run tide-2-shared` runs both sides on real processes. ebb-1, tide-1-lasting and tide-2-gap pass too.
+and `lab/finds/run tide-2-shared` runs both sides on real processes, where 0.7.0 falsely reports 88 of 100 orders. Its first form passed on 0.7.0, since it judged by the frozen node's own log. ebb-1, tide-1-lasting and tide-2-gap pass too.
 
-In the simulation the new messages take no time, since its agents ping only once. When they drew from a seed's dice, every schedule changed, and five tests with fixed seeds failed in ways that have nothing to do with clocks:
-a late gap over time that had been read as healthy, and late checking that left a trigger. Those are faults of late checking and of the leader's gaps under another schedule.
+In the simulation the new messages take no time, since its agents ping only once. When they drew from a seed's dice, every schedule changed, and four more tests with fixed seeds failed in ways that have nothing to do with clocks:
+a late gap over time that had been read as healthy, and late checking that left a trigger. Those are faults of late checking under another schedule.

@@ -94,7 +94,10 @@ if SEEKS_GAP:
     needless = [gap for gap in gaps if gap["cause"] == "clock-wrong"]
     print(f"{len(needless)} gaps say that a node's clock was wrong")
     sys.exit(1 if needless else 0)
-took = [times["Close", key] - times["Book", key] - dock_was_behind[key] for key in reported(reports, "prompt")]
+took = [
+    times["Close", key] - times["Book", key] - dock_was_behind[key]
+    for key in reported(reports, "prompt")
+]
 false = [it for it in took if it < 0.1]
 print(f"Of 150 orders, {len(false)} were reported although they were closed within 0.1 s")
 sys.exit(1 if false else 0)

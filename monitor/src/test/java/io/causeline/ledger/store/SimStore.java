@@ -54,7 +54,9 @@ public final class SimStore implements AutoCloseable {
     try {
       dir = Files.createTempDirectory("causeline-sim");
       // Tests run in several JVMs at once, and each unpacks the libraries anew.
-      NativeLibraries.loadFrom(Path.of("target", "native", Long.toString(ProcessHandle.current().pid())).toAbsolutePath());
+      NativeLibraries.loadFrom(
+          Path.of("target", "native", Long.toString(ProcessHandle.current().pid()))
+              .toAbsolutePath());
       store = new Store(dir, true);
     } catch (IOException | RocksDBException e) {
       throw new IllegalStateException(e);

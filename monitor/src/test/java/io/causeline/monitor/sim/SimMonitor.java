@@ -291,7 +291,8 @@ final class SimMonitor {
         return;
       }
       if (isOfTime) {
-        timeline.at(timeline.now(), () -> receiver.run(() -> receiver.stages.received(name, topic, body)));
+        timeline.at(
+            timeline.now(), () -> receiver.run(() -> receiver.stages.received(name, topic, body)));
         return;
       }
       // A paused receiver's socket fills up, and then all but heartbeats are dropped.

@@ -191,7 +191,8 @@ public final class AgentMessages {
       case ACK -> new AgentMessage.Ack(in.readLong());
       case RESEND -> new AgentMessage.Resend(in.readLong());
       case PING -> new AgentMessage.Ping(in.readLong());
-      case PONG -> new AgentMessage.Pong(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      case PONG ->
+          new AgentMessage.Pong(in.readLong(), in.readLong(), in.readLong(), in.readLong());
       case HELLO -> readHello(in);
       case WELCOME ->
           new AgentMessage.Welcome(

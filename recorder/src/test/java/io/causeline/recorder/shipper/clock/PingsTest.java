@@ -226,7 +226,8 @@ class PingsTest {
         long error = staleAndTold ? staleMicros / 2 : 0;
         long time = clusterMicros - staleMicros + error;
         var pong =
-            new AgentMessage.Pong(unanswered.remove().ping.nonce(), time, error, heldMillis * 1000L);
+            new AgentMessage.Pong(
+                unanswered.remove().ping.nonce(), time, error, heldMillis * 1000L);
         answers.add(new Answer(Math.max(answersFrom, millis + delayMillis), pong));
       }
       while (!answers.isEmpty() && answers.element().arrivesAt() <= millis) {
