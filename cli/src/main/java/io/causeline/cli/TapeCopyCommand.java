@@ -36,7 +36,7 @@ final class TapeCopyCommand implements Callable<Integer> {
       names = "--start-in",
       paramLabel = "SECONDS",
       description =
-          "Records of HTTP calls hold clocks, so a tape with those starts at a fixed time: so long from now.")
+          "Some records hold clocks, such as those of HTTP calls, so a tape with those starts at a fixed time: so long from now.")
   long startIn = 300;
 
   @Override

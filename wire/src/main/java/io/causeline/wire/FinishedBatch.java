@@ -101,6 +101,8 @@ public final class FinishedBatch {
       return new Notice.Gone(gone.node(), gone.clock() + micros);
     } else if (notice instanceof Notice.Parted parted) {
       return new Notice.Parted(parted.peer(), parted.by() + micros, parted.removed());
+    } else if (notice instanceof Notice.OldCauses old) {
+      return new Notice.OldCauses(old.record(), old.clock() + micros);
     }
     return notice;
   }

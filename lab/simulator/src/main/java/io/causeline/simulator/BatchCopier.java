@@ -12,12 +12,13 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one recorded node's batches again, in their order, as those of a node of a {@link Copy}.
@@ -29,10 +30,14 @@ final class BatchCopier {
   /** A mark's number that lies within a day of the tape's start is a clock. */
   private static final long TAPE_MICROS_MAX = 86_400_000_000L;
 
+  /** The notices that are the same in each copy, by name, since releases have different ones. */
+  private static final Set<String> NAME_NO_NODE =
+      Set.of("Loss", "Cluster", "CanPersist", "OwnNames", "FoundNames", "Peer");
+
   private final BatchReader reader = new BatchReader();
   private final Copy copy;
   private final int allNodes;
-  private final UnaryOperator<String> texts;
+  private final Map<Long, String> texts;
   private final long playedLaterBy;
   private final BatchWriter writer;
 
@@ -44,16 +49,12 @@ final class BatchCopier {
 
   /**
    * @param allNodes counts those of all copies
-   * @param texts gives a text the copy's ids
+   * @param texts the copy's texts so far, by the recorded ones' codes. All its nodes share them
    * @param playedLaterBy what the player will add to the records' clocks. It cannot reach the
-   *     clocks that are fields
+   *     clocks in fields and causes
    */
   BatchCopier(
-      Copy copy,
-      int allNodes,
-      UnaryOperator<String> texts,
-      long playedLaterBy,
-      BatchWriter writer) {
+      Copy copy, int allNodes, Map<Long, String> texts, long playedLaterBy, BatchWriter writer) {
     this.copy = copy;
     this.allNodes = allNodes;
     this.texts = texts;
@@ -65,8 +66,10 @@ final class BatchCopier {
   byte[] copy(byte[] batch, int clockErrorMicros) {
     BatchHeader header = reader.open(batch);
     Actor[] actors = actors(header);
+    Object[] ids = new Object[actors.length];
+    Arrays.setAll(ids, actor -> Objects.requireNonNull(valueAt(reader.idPlace(actor))));
     for (int at = 0; at < header.records(); at++) {
-      write(at, actors[reader.actor(at)]);
+      write(at, actors[reader.actor(at)], ids[reader.actor(at)]);
     }
     BatchHeader shifted = BatchHeader.read(FinishedBatch.moved(batch, 0, copy.shiftMicros(), 0));
     shifted.notices().forEach(notice -> writer.notice(moved(notice)));
@@ -97,11 +100,9 @@ final class BatchCopier {
     return actors;
   }
 
-  private void write(int at, Actor actor) {
+  private void write(int at, Actor actor, Object id) {
     RecordKind kind = reader.kind(at);
     long clock = reader.clock(at) + copy.shiftMicros();
-    Object id =
-        withIds(Objects.requireNonNull(reader.values().get(reader.idPlace(reader.actor(at)))));
     long cause = moved(reader.cause(at));
     if (kind.isOutcome()) {
       tentative.remove(reader.cause(at));
@@ -116,13 +117,25 @@ final class BatchCopier {
     Shape shape = reader.shape(at);
     writer.cause(cause, reader.causeIndex(at)).message(shape);
     for (int field = 0; shape != null && field < shape.fields().size(); field++) {
-      Object value = reader.values().get(reader.fieldsPlace(at) + field);
+      Object value = valueAt(reader.fieldsPlace(at) + field);
       if (shape.mark() != Mark.NONE && value instanceof Long number) {
         writer.value(ofMark(shape.fields().get(field), number));
       } else {
-        writer.value(value == null ? null : withIds(value));
+        writer.value(value);
       }
     }
+  }
+
+  private @Nullable Object valueAt(int place) {
+    long code = reader.values().code(place);
+    String known = texts.get(code);
+    if (known != null) {
+      return known;
+    }
+    Object value = reader.values().get(place);
+    return value instanceof String text
+        ? texts.computeIfAbsent(code, first -> copy.withIds(text))
+        : value;
   }
 
   private long ofMark(String field, long recorded) {
@@ -133,11 +146,12 @@ final class BatchCopier {
     return CODES.contains(field) ? copy.code(recorded) : recorded;
   }
 
-  private Object withIds(Object recorded) {
-    return recorded instanceof String text ? texts.apply(text) : recorded;
-  }
-
   private long moved(long record) {
+    if (Stamp.isDated(record)) {
+      hasClockFields = true;
+      long date = Stamp.dateOf(record) + copy.shiftMicros() + playedLaterBy;
+      return Stamp.unknownAsOf(moved(Stamp.datedBy(record)), date - 1);
+    }
     return Stamp.isRecord(record)
         ? Stamp.record(moved(Stamp.node(record)), Stamp.seq(record))
         : record;
@@ -167,6 +181,10 @@ final class BatchCopier {
       return new Notice.Parted(moved(parted.peer()), parted.by(), parted.removed());
     } else if (notice instanceof Notice.Gone gone) {
       return new Notice.Gone(moved(gone.node()), gone.clock());
+    } else if (notice instanceof Notice.OldCauses old) {
+      return new Notice.OldCauses(moved(old.record()), old.clock());
+    } else if (!NAME_NO_NODE.contains(notice.getClass().getSimpleName())) {
+      throw new IllegalArgumentException("it is not known how to copy " + notice);
     }
     return notice;
   }

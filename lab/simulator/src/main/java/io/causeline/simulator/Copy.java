@@ -7,7 +7,6 @@ import io.causeline.workload.World;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +58,8 @@ public record Copy(int number, int nodes) {
   }
 
   /** Replaces each recorded id in a text, such as an actor's path. */
-  static String withIds(String text, UnaryOperator<String> ids) {
-    return text.contains(ID_PREFIX)
-        ? ID.matcher(text).replaceAll(id -> ids.apply(id.group()))
-        : text;
+  String withIds(String text) {
+    return ID.matcher(text).replaceAll(recorded -> id(recorded.group()));
   }
 
   /** The UUID that stands for a recorded id. */

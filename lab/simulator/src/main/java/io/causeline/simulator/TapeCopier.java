@@ -8,10 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -75,19 +74,20 @@ public final class TapeCopier {
   }
 
   private void write(Copy copy) {
-    Map<String, String> known = new HashMap<>();
-    UnaryOperator<String> texts =
-        text -> known.computeIfAbsent(text, it -> Copy.withIds(it, copy::id));
-    try {
-      for (int node = 0; node < recorded.nodes(); node++) {
-        write(copy, node, texts);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Map<Long, String> texts = new ConcurrentHashMap<>();
+    IntStream.range(0, recorded.nodes())
+        .parallel()
+        .forEach(
+            node -> {
+              try {
+                write(copy, node, texts);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
-  private void write(Copy copy, int recordedNode, UnaryOperator<String> texts) throws IOException {
+  private void write(Copy copy, int recordedNode, Map<Long, String> texts) throws IOException {
     int node = copy.node(recordedNode);
     List<byte[]> batches = batchesOf(recorded, recordedNode);
     long end = BatchHeader.read(batches.get(batches.size() - 1)).watermark() + copy.shiftMicros();
