@@ -13,6 +13,7 @@ object CallsApp {
       new GrpcScenes(shared).playAll()
       new HeaderScenes(shared).playAll()
       // These come last, since a request that gets no answer may be any later entrance.
+      new BadRequestScenes(shared).playAll()
       new FailedHttpScenes(shared).playAll()
       new GrpcScenes(shared).playFailures()
       new CancelledBodyScenes(shared).playAll()

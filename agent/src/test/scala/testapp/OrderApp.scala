@@ -29,6 +29,7 @@ object OrderApp {
     new RefusalScenes(shared).playAll()
     new PoolScenes(shared).playAll()
     new PeriodicScenes(shared).playAll()
+    new OneThreadScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new ElementScenes(shared).playAll()
     if (!Scene.skips("http")) new GuavaScenes(shared).playAll()

@@ -389,6 +389,17 @@ public final class Recorder implements AutoCloseable {
     enterThread(context, unreadThread(name));
   }
 
+  /** Gives the strand of a thread's own, which has been entered, the thread's present name. */
+  public void renameThread(Context context, String name) {
+    Activity activity = context.current();
+    ActorState named = activity.actor;
+    if (activity.ofThread && named != null && !named.id.equals(name)) {
+      ThreadState renamed =
+          named.parent == null ? unreadThread(name) : ThreadState.of(name, named.parent);
+      activity.actor = context.followsNoRead() ? renamed : ThreadState.afterRead(renamed);
+    }
+  }
+
   private static void enterThread(Context context, ActorState thread) {
     Activity activity = enterStrand(context, thread);
     activity.ofThread = true;

@@ -2,6 +2,7 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.kafka.QueuedValues;
 import io.causeline.agent.trace.tasks.Discards;
+import io.causeline.agent.trace.tasks.OneThread;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -11,6 +12,7 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import java.util.Collection;
+import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,9 @@ public final class QueueHooks {
   @Hook(in = POOL, method = Hook.CONSTRUCTOR, arity = 7)
   public static final class NewPool {
     @OnMethodExit
-    public static void exit(@This Object pool, @Argument(4) Object queue) {
+    public static void exit(@This Object pool, @Argument(4) BlockingQueue<?> queue) {
       Discards.register(pool, queue);
+      OneThread.register(pool, queue);
     }
   }
 

@@ -111,6 +111,21 @@ public final class HttpConnection {
     return Objects.requireNonNull(lastHeaders);
   }
 
+  /** Either end has failed to parse a message's start. A client's caller is told of that. */
+  public void readMalformed() {
+    if (oldestUnanswered == null && !pooled) {
+      served = Call.servedByNow(Protocol.HTTP);
+      served.read();
+    }
+  }
+
+  /** Something is wrong with what has come in, which the stream itself may answer. */
+  public void readFault() {
+    if (served != null) {
+      served.read();
+    }
+  }
+
   private Object withoutStamp(Object headers, boolean alone) {
     Object rest = headers;
     stamp = null;

@@ -129,6 +129,30 @@ public final class HttpHooks {
     }
   }
 
+  /** The application's handler of parsing errors answers such a request, which has no start. */
+  @Hook(in = ENGINE + "parsing.ParserOutput$MessageStartError", method = Hook.CONSTRUCTOR)
+  public static final class RefuseRequest {
+    @OnMethodExit
+    public static void exit(@This Object error) throws ReflectiveOperationException {
+      HttpConnection connection = Interpreter.runningConnection(error);
+      if (connection != null) {
+        connection.readMalformed();
+      }
+    }
+  }
+
+  /** That handler also gets what is found wrong with a request after its start. */
+  @Hook(in = "http.scaladsl.model.ErrorInfo", method = Hook.CONSTRUCTOR)
+  public static final class FindFault {
+    @OnMethodExit
+    public static void exit(@This Object fault) throws ReflectiveOperationException {
+      HttpConnection connection = StreamActor.running() == null ? null : Interpreter.knownConnection(fault);
+      if (connection != null) {
+        connection.readFault();
+      }
+    }
+  }
+
   @Hook(
       in = ENGINE + "rendering.ResponseRenderingContext",
       method = Hook.CONSTRUCTOR,

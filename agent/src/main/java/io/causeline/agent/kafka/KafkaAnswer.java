@@ -93,7 +93,9 @@ public final class KafkaAnswer {
     int partition = (Integer) Reflect.call(metadata, "partition");
     long position =
         KafkaCodes.position(cluster, topic, partition, (Long) Reflect.call(metadata, "offset"));
-    if (position == 0) {
+    long producer = KafkaCodes.producer(batch);
+    long topicId = KafkaCodes.topicId(clientsMetadata, topic, producer);
+    if (position == 0 || !KafkaCodes.isDistinct(producer, topicId)) {
       return Placement.UNKNOWN;
     }
     long proof =
@@ -101,12 +103,11 @@ public final class KafkaAnswer {
             timestamp,
             (Integer) Reflect.call(metadata, "serializedKeySize"),
             (Integer) Reflect.call(metadata, "serializedValueSize"));
-    long producer = KafkaCodes.producer(batch);
     return new Placement(
         position,
         proof,
         producer,
-        KafkaCodes.topicId(clientsMetadata, topic, producer),
+        topicId,
         retried ? WriteOutcome.AT_LEAST_ONCE : WriteOutcome.ONCE);
   }
 }

@@ -33,6 +33,14 @@ final class KafkaCodes {
     return Keys.combine(log, Keys.code(offset)) | 1;
   }
 
+  /**
+   * Whether a record can be told from another that had its position, timestamp and sizes before its
+   * topic was made anew. If not, its position proves nothing.
+   */
+  static boolean isDistinct(long producer, long topicId) {
+    return producer != NO_PRODUCER || topicId != 0;
+  }
+
   /** Tells apart two records at one position, as after their topic was made anew. */
   static long proof(long timestamp, int keyBytes, int valueBytes) {
     long sizes = Keys.combine(Keys.code(keyBytes), Keys.code(valueBytes));

@@ -155,11 +155,11 @@ public final class KafkaPoll {
   Element elementAt(String topic, int partition, long offset, long writtenAt) {
     long position = KafkaCodes.position(cluster, topic, partition, offset);
     String source = sourceOf(topic);
-    if (position == 0 || metadata == null) {
+    long topicId = metadata == null ? 0 : KafkaCodes.topicId(metadata, topic, producer);
+    if (position == 0 || metadata == null || !KafkaCodes.isDistinct(producer, topicId)) {
       Read unplaced = new Read(Transport.KAFKA, source, 0, 0, partition, offset, 0, 0, 0, 0);
       return new Element(unplaced, writtenAt, null);
     }
-    long topicId = KafkaCodes.topicId(metadata, topic, producer);
     Read read =
         new Read(
             Transport.KAFKA, source, position, proof, partition, offset, 0, 0, producer, topicId);

@@ -12,6 +12,7 @@ import io.causeline.agent.trace.tasks.AskReply;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Folds;
 import io.causeline.agent.trace.tasks.LibraryTasks;
+import io.causeline.agent.trace.tasks.OneThread;
 import io.causeline.agent.trace.tasks.Outcomes;
 import io.causeline.agent.trace.tasks.Promises;
 import io.causeline.agent.trace.tasks.SetUp;
@@ -121,12 +122,18 @@ public final class Continuation {
             && (received == null || (received.also == null && setUp.isLike(received)));
     if (run.bare) {
       frame.shareSetUp(setUp);
-      return frame.push(Mode.STRAND, Relays.NOTHING);
+      frame.push(Mode.STRAND, Relays.NOTHING);
+    } else {
+      run.enter(setUp, received);
     }
-    return run.enter(setUp, received);
+    OneThread executor = frame.stack.oneThread;
+    if (executor != null && frame.depth == 1 && run.isApplications()) {
+      executor.begin(frame);
+    }
+    return frame;
   }
 
-  private Frame enter(SetUp setUp, @Nullable Completion received) {
+  private void enter(SetUp setUp, @Nullable Completion received) {
     boolean hasPast = setUp.hasPast() || (received != null && !received.pastless);
     for (Completion input = received; input != null; input = input.also) {
       if (input.value() != null) {
@@ -159,7 +166,6 @@ public final class Continuation {
     if (mode == Mode.STRAND) {
       takeOrOweReplies();
     }
-    return frame;
   }
 
   private void takeOrOweReplies() {

@@ -16,6 +16,7 @@ import io.causeline.agent.trace.actors.Omissions;
 import io.causeline.agent.trace.actors.StashReads;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.OneThread;
 import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
@@ -80,6 +81,9 @@ public final class Frame extends OwnCarrier {
 
   /** The end of a periodic task's earlier run, until this one's first record has named it. */
   private @Nullable Completion earlierRun;
+
+  /** The executor whose earlier tasks this one's first record has yet to name. */
+  private @Nullable OneThread earlierTasks;
 
   /** See {@link #beforeNextRecord}. */
   private @Nullable Runnable deferred;
@@ -197,8 +201,8 @@ public final class Frame extends OwnCarrier {
         activation.end();
         recordLooks();
         recordDeferred();
-      } else if (stack.pool != null) {
-        stack.pool.add(this);
+      } else {
+        stack.noteEnd(this);
       }
     } finally {
       stack.popThrough(this);
@@ -221,6 +225,11 @@ public final class Frame extends OwnCarrier {
 
   /** False if nothing that the agent has seen comes before what is done now. */
   public boolean hasPast() {
+    return hasOwnPast() || earlierTasks != null;
+  }
+
+  /** The same, but for the earlier tasks of an executor with one thread. */
+  public boolean hasOwnPast() {
     return mode != Mode.THREAD || onOwnStrand || earlierRun != null;
   }
 
@@ -254,6 +263,16 @@ public final class Frame extends OwnCarrier {
   public void followRun(@Nullable Completion earlier) {
     stack.noteUse(this);
     earlierRun = earlier;
+  }
+
+  public void followTasks(@Nullable OneThread earlier) {
+    stack.noteUse(this);
+    earlierTasks = earlier;
+    if (earlier != null) {
+      // What this task sets up can no longer share an older stamp.
+      lastSetUp = null;
+      continuation.bare = false;
+    }
   }
 
   public boolean isOnOwnStrand() {
@@ -374,7 +393,7 @@ public final class Frame extends OwnCarrier {
   /** Sends that come after all that has been done here. It opens no strand for them. */
   public @Nullable Completion pastSoFar() {
     Completion inputs =
-        mode == Mode.STRAND && earlierRun == null ? continuation.pastUnlessOpen() : null;
+        mode == Mode.STRAND && earlierRun == null && earlierTasks == null ? continuation.pastUnlessOpen() : null;
     if (inputs != null || !isRecorded() || !hasPast()) {
       return inputs;
     }
@@ -551,9 +570,16 @@ public final class Frame extends OwnCarrier {
       recordLooks();
     } else if (mode == Mode.STRAND || !onOwnStrand) {
       openStrand();
+    } else if (rootName == null && mode == Mode.THREAD) {
+      Node.recorder().renameThread(context, Thread.currentThread().getName());
     }
     if (earlierRun != null) {
       recordEarlierRun(earlierRun);
+    }
+    OneThread executor = earlierTasks;
+    if (executor != null) {
+      earlierTasks = null;
+      executor.precede(this);
     }
     recordDeferred();
   }
@@ -613,6 +639,7 @@ public final class Frame extends OwnCarrier {
     turn = 0;
     onOwnStrand = false;
     earlierRun = null;
+    earlierTasks = null;
     deferred = null;
     lastSetUp = null;
   }

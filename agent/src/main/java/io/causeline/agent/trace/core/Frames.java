@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.services.Queries;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Discards;
+import io.causeline.agent.trace.tasks.OneThread;
 import io.causeline.agent.trace.tasks.Pools;
 import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.recorder.Direct;
@@ -60,6 +61,9 @@ public final class Frames extends PersistenceLane {
    * run.
    */
   public boolean followsCallback;
+
+  /** Null unless the task that it runs is one of an executor that has no other thread. */
+  public @Nullable OneThread oneThread;
 
   private @Nullable Completion pastless;
   private int uses;
@@ -246,7 +250,7 @@ public final class Frames extends PersistenceLane {
   /** Ends a pool's task. The next one does not come after it. */
   @ForceInline
   public void startAfresh() {
-    if (isIdle() && pool == null) {
+    if (isIdle() && pool == null && oneThread == null) {
       inTask = false;
     } else {
       endTask();
@@ -261,12 +265,21 @@ public final class Frames extends PersistenceLane {
     if (depth > 0) {
       Continuation.end(frames[1]);
     }
-    if (pool != null) {
-      pool.add(frames[0]);
-    }
+    noteEnd(frames[0]);
+    oneThread = null;
     inTask = false;
     frames[0].startAfresh();
     bareUses = 0;
+  }
+
+  /** Tells the thread's executor that a frame is ending, which is not an actor's. */
+  void noteEnd(Frame frame) {
+    if (oneThread != null && frame.depth <= 1 && frame.continuation.isApplications()) {
+      oneThread.end(frame);
+    }
+    if (pool != null) {
+      pool.add(frame);
+    }
   }
 
   void setTop(Frame frame) {

@@ -9,7 +9,11 @@ import java.util.regex.Pattern;
  */
 @SuppressWarnings("ImmutableEnumChecker") // There is one state for each library and JVM.
 public enum Library {
-  KAFKA("kafka-clients", "(2\\.[78]|3\\.\\d|4\\.[0-4])\\..*", true),
+  /** Confluent numbers its builds of the same releases in its own way. */
+  KAFKA(
+      "kafka-clients",
+      "(2\\.[78]|3\\.\\d|4\\.[0-4])\\..*|(6\\.[12]|7\\.\\d|8\\.[0-4])\\..*-(ccs|ce)",
+      true),
   FRAMEWORK_HTTP("the framework's HTTP"),
   JDK_HTTP("the JDK's HTTP"),
   GRPC("grpc-java"),

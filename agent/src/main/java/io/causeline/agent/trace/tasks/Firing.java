@@ -93,10 +93,13 @@ public final class Firing implements Runnable {
     Frame frame = null;
     if (setUp != null) {
       frame = Continuation.beginTask(setUp, task);
-    } else if (!Frames.current().top().hasPast() || Frames.current().top().isFrameworks()) {
+    } else if (!Frames.current().top().hasOwnPast() || Frames.current().top().isFrameworks()) {
       // The scheduler goes on to set up the next run, which this one must not cause. With no delay,
       // the first run can take place inside the scheduler's own frame.
       frame = Frame.beginRoot(Thread.currentThread().getName());
+      if (frame.stack.oneThread != null) {
+        frame.stack.oneThread.begin(frame);
+      }
     }
     if (runs != null) {
       runs.begin();

@@ -25,6 +25,23 @@ public final class Folds {
     return sends == null || sends.count <= SENDS_MAX ? sends : fold(sends, owner);
   }
 
+  /** The same past in one send, by way of a thread's strand that no {@code through} passes. */
+  static Completion apart(Completion sends) {
+    Recorder recorder = Node.recorder();
+    Context context = Frames.current().context;
+    context.push();
+    try {
+      recorder.strand(context, null, true, BuiltIn.COMPLETION, sends.record, sends.tick);
+      for (Completion send = sends.also; send != null; send = send.also) {
+        recorder.waited(context, BuiltIn.COMPLETION, send.record, send.tick);
+      }
+      recorder.send(context, BuiltIn.COMPLETION);
+      return new Completion(context.stampId(), context.stampBits(), 0, null, "", null);
+    } finally {
+      context.pop();
+    }
+  }
+
   /** The same past in one send, besides a reply that is a future's value. */
   @DontInline
   static Completion fold(Completion sends, @Nullable ActorState owner) {

@@ -36,8 +36,13 @@ public final class JdkTasks {
 
   /** Tasks with no set-up are the thread's own: each follows the last, as runs of one task do. */
   public static void beginOnTimer(Object task, boolean periodic) {
+    OneThread timer = Tasks.isApplicationsCode(task.getClass()) ? OneThread.ofTimer() : null;
+    Frames.current().oneThread = timer;
     if (begin(task) == null) {
-      Frame.beginRoot(Thread.currentThread().getName());
+      Frame root = Frame.beginRoot(Thread.currentThread().getName());
+      if (timer != null) {
+        timer.begin(root);
+      }
       ON_TIMER.set(PeriodicRuns.of(Thread.currentThread()).begin());
     } else if (periodic) {
       ON_TIMER.set(PeriodicRuns.of(task).begin());

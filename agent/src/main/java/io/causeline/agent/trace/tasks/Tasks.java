@@ -16,6 +16,7 @@ import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,8 +128,12 @@ public final class Tasks {
         setUp == null
             && PoolEnds.isApplications(pool)
             && (task instanceof Callback || task instanceof AsynchronousCompletionTask);
+    OneThread executor = OneThread.ofPool((ThreadPoolExecutor) pool, task);
+    Frames.withLane().oneThread = executor;
     if (setUp != null) {
       Continuation.beginTask(setUp, task);
+    } else if (executor != null) {
+      executor.begin(Frames.current().top());
     }
   }
 

@@ -1,0 +1,66 @@
+package testapp
+
+import java.util.{Timer, TimerTask}
+import java.util.concurrent.{CompletableFuture, Executor, Executors, LinkedBlockingQueue, ThreadPoolExecutor, TimeUnit}
+import scala.concurrent.{ExecutionContext, Future}
+
+/** Executors that can have only one thread, and threads that change their names. */
+final class OneThreadScenes(shared: Shared) {
+  import shared._
+
+  private val heard = new Marks(shared)
+
+  private def onTimer: Executor = {
+    val timer = new Timer(true)
+    task => timer.schedule(new TimerTask { def run(): Unit = task.run() }, 0)
+  }
+
+  private val executors = List[(String, () => Executor)](
+    "single" -> (() => Executors.newSingleThreadExecutor()),
+    "scheduled" -> (() => Executors.newSingleThreadScheduledExecutor()),
+    "endlessQueue" -> (() => new ThreadPoolExecutor(1, 4, 1, TimeUnit.SECONDS, new LinkedBlockingQueue)),
+    "dispatcher" -> (() => system.dispatchers.lookup("one-thread")),
+    "timer" -> (() => onTimer))
+
+  private val ways = List[(String, (Executor, () => Unit) => Unit)](
+    "task" -> ((executor, work) => executor.execute(() => work())),
+    "future" -> ((executor, work) => Future(work())(ExecutionContext.fromExecutor(executor))),
+    "stage" -> ((executor, work) => CompletableFuture.runAsync(() => work(), executor)))
+
+  def playAll(): Unit = {
+    for ((name, make) <- executors; (way, give) <- ways if name != "timer" || way == "task") play(s"oneThread-$name-$way") {
+      val executor = make()
+      def task(by: (=> Unit) => Any): Note = { by(give(executor, () => heard.add())); heard.next() }
+      val first = task(step(_))
+      val ofARoot = task(body => withNoPast { body; true })
+      val ran = new LinkedBlockingQueue[Boolean]
+      val beforeSilent = step { val note = mark(); give(executor, () => ran.add(true)); note }
+      take(ran)
+      val asked = request(give(executor, () => heard.add()))
+      val last = heard.next()
+      List(first -> ofARoot, ofARoot -> last, beforeSilent -> last).foreach { case (one, next) => Claims.precedes(one, next) }
+      Claims.causes(asked, last)
+    }
+    play("oneThread-poolOfTwo") {
+      val pool = Executors.newFixedThreadPool(2)
+      val notes = List.fill(4) { step(pool.execute(() => heard.add())); heard.next() }
+      notes.init.foreach(Claims.notBefore(_, notes.last))
+    }
+    play("oneThread-ofTheJdk") {
+      val notes = List.fill(2) {
+        step(new CompletableFuture[String]().completeOnTimeout("", 50, TimeUnit.MILLISECONDS).thenRun(() => heard.add()))
+        heard.next()
+      }
+      Claims.notBefore(notes.head, notes.last)
+    }
+    play("renamedThread") {
+      val notes = for (name <- List("first", "second")) yield {
+        Thread.currentThread.setName(name)
+        val note = mark()
+        Claims.sentBy(note, name)
+        note
+      }
+      Claims.precedes(notes.head, notes.last)
+    }
+  }
+}
