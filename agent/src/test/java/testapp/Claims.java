@@ -50,6 +50,10 @@ final class Claims {
     claim(first, "is directly before", second);
   }
 
+  static void hasKnownPast(Note note, boolean known) {
+    System.out.println(String.join("\t", "CLAIM", note.id(), "has a known past:", "" + known));
+  }
+
   static void sentBy(Note note, String sender) {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is sent by", sender));
   }

@@ -13,6 +13,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -68,8 +70,8 @@ record WaitScenes(ActorSystem system, ActorRef sink, ActorRef echo) {
     play("tasksStayAsGiven", this::tasksStayAsGiven);
     Map<String, ExecutorService> pools =
         Map.of(
-            "fixed", Executors.newFixedThreadPool(1),
-            "scheduled", Executors.newScheduledThreadPool(1),
+            "fixed", Executors.newFixedThreadPool(2, oneThreadOnly()),
+            "scheduled", Executors.newScheduledThreadPool(2, oneThreadOnly()),
             "forkJoin", new ForkJoinPool(1));
     for (var pool : pools.entrySet()) {
       play(pool.getKey() + "Execute", () -> execute(pool.getValue()));
@@ -78,6 +80,12 @@ record WaitScenes(ActorSystem system, ActorRef sink, ActorRef echo) {
     }
     play("dispatcherExecute", () -> execute(system.dispatcher()));
     play("threadPerTask", this::threadPerTask);
+  }
+
+  /** Makes a pool reuse one thread, though it promises no such thing. */
+  static ThreadFactory oneThreadOnly() {
+    AtomicBoolean isMade = new AtomicBoolean();
+    return worker -> isMade.getAndSet(true) ? null : new Thread(worker);
   }
 
   private Note mark() {

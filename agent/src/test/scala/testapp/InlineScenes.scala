@@ -34,7 +34,7 @@ final class InlineScenes(shared: Shared) {
       Claims.precedes(take(marks), after)
     }
     play("afterExecute") {
-      val pool = new ThreadPoolExecutor(1, 1, 1, SECONDS, new LinkedBlockingQueue[Runnable]) {
+      val pool = new ThreadPoolExecutor(2, 2, 1, SECONDS, new LinkedBlockingQueue[Runnable], WaitScenes.oneThreadOnly()) {
         override def afterExecute(task: Runnable, thrown: Throwable): Unit = marks.add(mark())
       }
       val runs = List.fill(2) { step(CompletableFuture.runAsync(() => marks.add(mark()), pool)); (take(marks), take(marks)) }

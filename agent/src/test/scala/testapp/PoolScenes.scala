@@ -235,7 +235,7 @@ final class PoolScenes(shared: Shared) {
     val (second, forSecond) = (schedule(), take(marks))
     Claims.before(first, forFirst)
     Claims.before(second, forSecond)
-    Claims.notBefore(first, forSecond)
+    Claims.precedes(first, forSecond)
   }
 
   private def oldTaskScope(policy: String): Unit = step {

@@ -2,17 +2,21 @@ package testapp
 
 import org.apache.pekko.actor.ActorSystem
 
-/** Plays the scenes that use one library. */
+/** Plays the scenes that use the libraries that it is given. */
 object ReleaseApp {
   def main(arguments: Array[String]): Unit = arguments(0) match {
     case "order" | "core" => OrderApp.main(arguments)
     case "calls" => CallsApp.main(arguments)
-    case library => Scene.main { () =>
+    case _ => Scene.main { () =>
       val shared = new Shared(ActorSystem("release", Scene.config("")))
-      library match {
+      arguments.foreach {
         case "guava" => new GuavaScenes(shared).playAll()
         case "grpc" => new GrpcScenes(shared).playAll(); new GrpcScenes(shared).playFailures()
         case "client" => new PlayClientScenes(shared).playAll()
+        case "cats" => new CatsScenes(shared).playAll()
+        case "zio" => new ZioScenes(shared).playAll()
+        case "reactor" => new ReactorScenes(shared).playAll()
+        case "coroutines" => new CoroutineScenes(shared).playAll()
         case "kafka" => new KafkaClientScenes(shared, System.getProperty("broker")).playAll()
       }
     }

@@ -181,6 +181,18 @@ public final class DryRun {
     if (has("com.google.common.util.concurrent.AbstractFuture")) {
       describe("Guava", Library.GUAVA);
     }
+    if (has("cats.effect.IOFiber")) {
+      describe("cats-effect", Library.CATS);
+    }
+    if (has("zio.internal.FiberRuntime")) {
+      describe("ZIO", Library.ZIO);
+    }
+    if (has("reactor.core.publisher.Flux")) {
+      describe("Reactor", Library.REACTOR);
+    }
+    if (has("kotlinx.coroutines.Job")) {
+      System.out.println("Kotlin's coroutines: order through them is unknown");
+    }
     if (has("io.grpc.internal.ClientCallImpl")) {
       describe("grpc-java", Library.GRPC);
     }

@@ -2,6 +2,7 @@ package io.causeline.agent;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
@@ -81,6 +82,18 @@ class OrderIT {
     records.all().stream()
         .filter(OrderIT::isSend)
         .forEach(send -> sends.put(Records.idOf(send), send));
+  }
+
+  @Test
+  void fibersAndReactorsJoinsAreFollowedAndCoroutinesHaveAnUnknownPast() throws Exception {
+    assumeTrue(System.getProperty("framework") == null);
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      List<String> options = List.of(App.agent(monitor, "effects"), "-XX:ActiveProcessorCount=4");
+      App.Result result = App.run(options, "ReleaseApp", "cats", "zio", "reactor", "coroutines");
+      assertThat(result.errors()).doesNotContain("causeline", "Exception");
+      assertThat(monitor.records().losses()).isEmpty();
+      checkAll(monitor.records(), result);
+    }
   }
 
   @ParameterizedTest
@@ -204,6 +217,7 @@ class OrderIT {
     String found =
         switch (claim[2]) {
           case "is sent by" -> "is sent by " + first.actorId();
+          case "has a known past:" -> "has a known past: " + hasKnownPast(first);
           case "has a sender that is" -> "has a sender that is " + first.role().nature();
           case "is received after" ->
               isBefore(requireNonNull(sends.get(claim[3])), receiveOf(claim[1]))
@@ -226,6 +240,21 @@ class OrderIT {
               relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];
         };
     assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + expected);
+  }
+
+  private boolean hasKnownPast(Entry last) {
+    Set<Long> seen = new HashSet<>();
+    ArrayDeque<Long> next = new ArrayDeque<>(List.of(last.id()));
+    while (!next.isEmpty()) {
+      long id = next.pop();
+      Entry at = byId.get(id);
+      if (id != Stamp.NONE && !Stamp.isRecord(id)) {
+        return false;
+      } else if (at != null && seen.add(id)) {
+        next.addAll(List.of(at.previous(), at.cause()));
+      }
+    }
+    return true;
   }
 
   private Entry receiveOf(String note) {

@@ -107,7 +107,8 @@ class ReleasesIT {
   }
 
   private static void play(Release release, String classPath, String scenes) throws Exception {
-    List<String> options = new ArrayList<>();
+    // Some scenes hold a thread of a library's pool up.
+    List<String> options = new ArrayList<>(List.of("-XX:ActiveProcessorCount=4"));
     if (scenes.equals("core")) {
       options.add("-Dskip=classicProbe,testActorRef,typedProbe,http,persistence");
     } else if (scenes.equals("kafka")) {

@@ -1,5 +1,9 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.effects.CatsHooks;
+import io.causeline.agent.effects.CoroutineHooks;
+import io.causeline.agent.effects.ReactorHooks;
+import io.causeline.agent.effects.ZioHooks;
 import io.causeline.agent.grpc.GrpcCancelHooks;
 import io.causeline.agent.grpc.GrpcHooks;
 import io.causeline.agent.http.BodyHooks;
@@ -11,6 +15,7 @@ import io.causeline.agent.kafka.KafkaHooks;
 import io.causeline.agent.streams.ElementHooks;
 import io.causeline.agent.streams.SourceHooks;
 import io.causeline.agent.streams.StreamHooks;
+import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +56,10 @@ public final class AllHooks {
           JdkClientHooks.class,
           JdkServerHooks.class,
           GuavaHooks.class,
+          CatsHooks.class,
+          ZioHooks.class,
+          ReactorHooks.class,
+          CoroutineHooks.class,
           GrpcHooks.class,
           GrpcCancelHooks.class,
           PlayHooks.class,
@@ -66,7 +75,9 @@ public final class AllHooks {
     List<Site> sites = new ArrayList<>();
     for (Class<?> group : groups) {
       for (Class<?> advice : group.getDeclaredClasses()) {
-        sites.add(new Site(sites.size(), advice));
+        if (advice.isAnnotationPresent(Hook.class)) {
+          sites.add(new Site(sites.size(), advice));
+        }
       }
     }
     return List.copyOf(sites);

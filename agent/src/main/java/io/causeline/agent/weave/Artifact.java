@@ -16,6 +16,10 @@ enum Artifact {
   GUAVA(Library.GUAVA, "com.google."),
   GRPC(Library.GRPC, "io.grpc."),
   PLAY(Library.PLAY, "play.", "org.playframework.", "org.asynchttpclient.", "com.typesafe.netty."),
+  CATS(Library.CATS, "cats."),
+  ZIO(Library.ZIO, "zio."),
+  REACTOR(Library.REACTOR, "reactor."),
+  COROUTINES(Library.COROUTINES, "kotlin"),
   FRAMEWORK(null, "");
 
   private final @Nullable Library library;
@@ -37,6 +41,15 @@ enum Artifact {
       }
     }
     return FRAMEWORK;
+  }
+
+  /** A class that its hooked generation has. An earlier one is another library, with no hooks. */
+  @Nullable String generation() {
+    return switch (this) {
+      case CATS -> "cats.effect.kernel.Async";
+      case ZIO -> "zio.Unsafe";
+      default -> null;
+    };
   }
 
   /** The name without the framework's root package. */

@@ -117,7 +117,7 @@ final class ClassWeaver extends ClassVisitor {
         if (!onlyCallsItsNamesake(this)) {
           for (Site site : matching) {
             if (weave(this, site)) {
-              Objects.requireNonNull(hooked.get(site)).add(Site.plainName(name));
+              Objects.requireNonNull(hooked.get(site)).add(Objects.requireNonNull(site.nameFor(name)));
             }
           }
         }

@@ -94,6 +94,21 @@ enum Graft {
       "com.google.common.util.concurrent.ExecutionList$RunnableExecutorPair",
       "com.google.common.util.concurrent.Futures$CombinedFuture",
       "com.google.common.util.concurrent.TrustedListenableFutureTask"),
+  EFFECT(
+      Holder.class,
+      "cats.effect.IO$Pure",
+      "cats.effect.IOFiber",
+      "cats.effect.kernel.Deferred$State$Set",
+      "cats.effect.std.Dispatcher$Registration$Primary",
+      "zio.Promise$internal$Done",
+      "zio.internal.FiberMessage$InterruptSignal",
+      "zio.internal.FiberMessage$Resume",
+      "zio.internal.FiberRuntime",
+      "zio.internal.OneShot",
+      "reactor.core.publisher.BlockingOptionalMonoSubscriber",
+      "reactor.core.publisher.BlockingSingleSubscriber",
+      "reactor.core.publisher.FluxZip$ZipCoordinator",
+      "reactor.core.publisher.FluxZip$ZipInner"),
   KAFKA(
       Holder.class,
       "org.apache.kafka.clients.producer.KafkaProducer",
@@ -153,6 +168,11 @@ enum Graft {
       "java.util.concurrent.FutureTask",
       "com.google.common.util.concurrent.AbstractFuture",
       "com.google.common.util.concurrent.ExecutionList",
+      "cats.effect.ContState",
+      "reactor.core.publisher.FluxFlatMap$FlatMapMain",
+      "reactor.core.publisher.FluxZip$ZipSingleCoordinator",
+      "reactor.core.publisher.MonoWhen$WhenCoordinator",
+      "reactor.core.publisher.MonoZip$ZipCoordinator",
       "java.util.concurrent.CompletableFuture"),
   STAMPED_DEQUE(
       null,
@@ -193,7 +213,7 @@ enum Graft {
         PARCEL.addTo(type);
         type.variable("causelineSeen", boolean.class);
       }
-      case HOLDER, SELDOM_CARRIER, GUAVA, KAFKA, CALL, ENVELOPE -> holder(type);
+      case HOLDER, SELDOM_CARRIER, GUAVA, EFFECT, KAFKA, CALL, ENVELOPE -> holder(type);
       case ACTOR -> {
         holder(type);
         type.variable("causelineQuiet", boolean.class);

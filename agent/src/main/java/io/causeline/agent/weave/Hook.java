@@ -22,7 +22,9 @@ public @interface Hook {
    * <ul>
    *   <li>{@code one|other} needs either;
    *   <li>{@code Ending#name} is needed only in the classes whose names end so;
-   *   <li>{@code name?} exists only in some supported releases.
+   *   <li>{@code name?} exists only in some supported releases;
+   *   <li>{@code *} stands for any part of a name, prefix included, but for no constructor;
+   *   <li>{@code !name} is left out.
    * </ul>
    */
   String[] method();
@@ -38,7 +40,8 @@ public @interface Hook {
 
   /**
    * If given, the advice surrounds each call of this method, or read of this field, inside the
-   * hooked methods. The name may follow the end of its class's name and a dot. The arguments are
+   * hooked methods. The name may follow the end of its class's name and a dot. {@code name=} is a
+   * field's write, and {@code one|other} is either. The arguments are
    * then that instruction's operands, beginning with its receiver. It cannot be used in the JDK's
    * classes, or in a constructor.
    */

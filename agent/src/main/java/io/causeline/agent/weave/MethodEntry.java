@@ -8,10 +8,10 @@ import java.util.Set;
 record MethodEntry(String classEnding, List<String> names, boolean optional) {
   static MethodEntry parse(String entry) {
     int hash = entry.indexOf('#');
-    boolean optional = entry.endsWith("?");
-    String names = entry.substring(hash + 1, entry.length() - (optional ? 1 : 0));
+    boolean mayLack = entry.endsWith("?");
+    String names = entry.substring(hash + 1, entry.length() - (mayLack ? 1 : 0));
     return new MethodEntry(
-        entry.substring(0, Math.max(hash, 0)), List.of(names.split("\\|", -1)), optional);
+        entry.substring(0, Math.max(hash, 0)), List.of(names.split("\\|", -1)), mayLack || entry.startsWith("!"));
   }
 
   boolean isMissing(String className, Set<String> hooked) {

@@ -12,7 +12,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Moves one call, or one read of a field, into a private method of its own, which can then be
+ * Moves one call, or one access to a field, into a private method of its own, which can then be
  * hooked like any other. See {@link Hook#at}.
  */
 final class Outline {
@@ -21,14 +21,16 @@ final class Outline {
 
   private Outline() {}
 
-  /** The owner and name of what the instruction calls or reads. Null if it cannot be moved. */
+  /** The owner and name of what the instruction calls, reads or writes. Null if it cannot be moved. */
   static @Nullable String memberOf(AbstractInsnNode step) {
     if (step instanceof MethodInsnNode call && !call.name.equals(Hook.CONSTRUCTOR)) {
       return call.owner + "." + Site.plainName(call.name);
     }
-    return step instanceof FieldInsnNode read && read.getOpcode() == Opcodes.GETFIELD
-        ? read.owner + "." + Site.plainName(read.name)
-        : null;
+    if (step instanceof FieldInsnNode field && field.getOpcode() >= Opcodes.GETFIELD) {
+      String write = field.getOpcode() == Opcodes.PUTFIELD ? "=" : "";
+      return field.owner + "." + Site.plainName(field.name) + write;
+    }
+    return null;
   }
 
   /**
@@ -48,9 +50,13 @@ final class Outline {
       operands.addAll(List.of(Type.getArgumentTypes(call.desc)));
       result = Type.getReturnType(call.desc);
     } else {
-      FieldInsnNode read = (FieldInsnNode) step;
-      operands.add(Type.getObjectType(read.owner));
-      result = Type.getType(read.desc);
+      FieldInsnNode field = (FieldInsnNode) step;
+      operands.add(Type.getObjectType(field.owner));
+      result = Type.getType(field.desc);
+      if (field.getOpcode() == Opcodes.PUTFIELD) {
+        operands.add(result);
+        result = Type.VOID_TYPE;
+      }
     }
     List<Type> parameters = new ArrayList<>(operands);
     if (passesThis) {

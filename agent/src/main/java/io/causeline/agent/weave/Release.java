@@ -25,8 +25,9 @@ final class Release {
 
   /** Owns up to each class that is gone or cannot be woven, until one makes the rest useless. */
   boolean fits(Artifact artifact, Collection<Target> targets) {
+    String generation = artifact.generation();
     return Privileged.get(
-        () ->
+        () -> (generation == null || has("", generation)) &&
             targets.stream()
                 .filter(target -> target.artifact == artifact && target.isChanged())
                 .allMatch(this::fits));

@@ -119,6 +119,21 @@ final class Signs {
               entry(
                   GUAVA + "ExecutionSequencer",
                   GUAVA + "ExecutionSequencer " + GUAVA + "ClosingFuture"),
+              // Effects
+              entry("cats.effect.", "cats.effect.unsafe.IORuntime"),
+              entry("cats.effect.kernel.", "cats.effect.kernel.Deferred"),
+              entry("cats.effect.std.", "cats.effect.std.Dispatcher"),
+              entry("cats.effect.std.Dispatcher$Registration", "cats.effect.std.Dispatcher$RegState"),
+              entry("cats.effect.std.Dispatcher$$anon", NEVER),
+              entry("cats.effect.std.Queue$UnsafeUnbounded", NEVER),
+              entry("cats.effect.std.UnsafeUnbounded", "cats.effect.std.Dispatcher !cats.effect.std.Queue$UnsafeUnbounded"),
+              entry("zio.", "zio.Unsafe"),
+              entry("zio.internal.FiberRuntime$$anon", "zio.Queue$QueueImpl"),
+              entry("zio.Queue$$anon", "zio.Unsafe !zio.Queue$QueueImpl"),
+              entry("zio.Queue$QueueImpl", NEVER),
+              entry("reactor.", "reactor.core.publisher.Flux"),
+              entry("kotlin.", "kotlin.coroutines.Continuation"),
+              entry("kotlinx.", "kotlinx.coroutines.Job"),
               // gRPC
               entry("io.grpc.", "io.grpc.Channel"),
               entry("io.grpc.Context", "io.grpc.Deadline"),

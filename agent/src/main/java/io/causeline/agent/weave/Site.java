@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -16,7 +17,7 @@ import org.objectweb.asm.Type;
 
 /** One hook: the methods that it matches, its advice, and whether it has been seen to fire. */
 public final class Site {
-  @Stable private static final boolean[] FIRED = new boolean[512];
+  @Stable private static final boolean[] FIRED = new boolean[1024];
   private static final int NO_CODE = Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE;
 
   private final int number;
@@ -67,8 +68,28 @@ public final class Site {
     return prefix < 0 ? method : method.substring(prefix + 2);
   }
 
+  /** The name in {@link Hook#method} that fits a method's, or null. */
+  @Nullable String nameFor(String method) {
+    String found = null;
+    for (String name : methods) {
+      if (name.startsWith("!") && fits(name.substring(1), method)) {
+        return null;
+      } else if (found == null && fits(name, method)) {
+        found = name;
+      }
+    }
+    return found;
+  }
+
+  private static boolean fits(String written, String method) {
+    if (!written.contains("*")) {
+      return written.equals(plainName(method));
+    }
+    return !method.startsWith("<") && method.matches(Pattern.quote(written).replace("*", "\\E.*\\Q"));
+  }
+
   boolean matches(int access, String name, String descriptor) {
-    if ((access & NO_CODE) != 0 || !methods.contains(plainName(name))) {
+    if ((access & NO_CODE) != 0 || nameFor(name) == null) {
       return false;
     }
     Type[] parameters = Type.getArgumentTypes(descriptor);
@@ -82,7 +103,8 @@ public final class Site {
 
   /** Whether {@link Hook#at} names this member, as {@link Outline#memberOf} gives it. */
   boolean isAt(String member) {
-    return member.endsWith(hook.at().contains(".") ? hook.at() : "." + hook.at());
+    return Stream.of(hook.at().split("\\|"))
+        .anyMatch(name -> member.endsWith(name.contains(".") ? name : "." + name));
   }
 
   /** Whether the advice takes the hooked method's receiver, or a field of it. */

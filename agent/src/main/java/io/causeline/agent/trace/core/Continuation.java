@@ -127,7 +127,7 @@ public final class Continuation {
       run.enter(setUp, received);
     }
     OneThread executor = frame.stack.oneThread;
-    if (executor != null && frame.depth == 1 && run.isApplications()) {
+    if (executor != null && run.isApplications()) {
       executor.begin(frame);
     }
     return frame;

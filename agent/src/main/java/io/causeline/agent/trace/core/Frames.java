@@ -274,7 +274,7 @@ public final class Frames extends PersistenceLane {
 
   /** Tells the thread's executor that a frame is ending, which is not an actor's. */
   void noteEnd(Frame frame) {
-    if (oneThread != null && frame.depth <= 1 && frame.continuation.isApplications()) {
+    if (oneThread != null && frame.continuation.isApplications()) {
       oneThread.end(frame);
     }
     if (pool != null) {

@@ -18,7 +18,11 @@ public enum Library {
   JDK_HTTP("the JDK's HTTP"),
   GRPC("grpc-java"),
   PLAY("Play or AsyncHttpClient"),
-  GUAVA("Guava");
+  GUAVA("Guava"),
+  CATS("cats-effect"),
+  ZIO("ZIO"),
+  REACTOR("Reactor"),
+  COROUTINES("Kotlin's coroutines");
 
   private final String artifact;
   private final String knownVersions;

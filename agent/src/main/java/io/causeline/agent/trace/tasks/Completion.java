@@ -181,6 +181,10 @@ public final class Completion {
     return reply != null && reply.isGiven();
   }
 
+  public boolean isPastless() {
+    return pastless;
+  }
+
   boolean awaitsReceiver() {
     return reply != null && !reply.isReceived();
   }

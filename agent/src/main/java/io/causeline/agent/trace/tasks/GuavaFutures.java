@@ -71,7 +71,7 @@ public final class GuavaFutures {
     Listening listener = IN_HAND.get();
     IN_HAND.set(null);
     if (listener == null) {
-      return Continuation.begin(Objects.requireNonNull(QueuedRuns.unknown()));
+      return Continuation.begin(SetUp.unknown());
     }
     return listener.setUp == null
         ? null

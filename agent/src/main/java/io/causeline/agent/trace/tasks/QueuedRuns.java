@@ -2,11 +2,7 @@ package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Frame.Mode;
-import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.LossCause;
 import java.lang.ref.WeakReference;
@@ -144,16 +140,7 @@ final class QueuedRuns {
             known[0] = task instanceof ScheduledFuture || RootTasks.take(pool, task);
           }
         });
-    return known[0] ? found[0] : unknown();
-  }
-
-  static @Nullable SetUp unknown() {
-    Frame lost = Frames.current().next().push(Mode.LOST, Relays.NOTHING);
-    try {
-      return SetUp.unlessPastless(lost, BuiltIn.TASK);
-    } finally {
-      Frame.leave(lost);
-    }
+    return known[0] ? found[0] : SetUp.unknown();
   }
 
   private static void change(Object pool, Object task, Consumer<QueuedRuns> change) {

@@ -13,6 +13,7 @@ import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,16 @@ public final class SetUp extends OwnCarrier {
   public static @Nullable SetUp unlessPastless(BuiltIn kind) {
     SetUp inLane = Lane.setUp(kind);
     return inLane != null ? inLane : unlessPastless(Frames.current().top(), kind);
+  }
+
+  /** For a task that anybody may have given. */
+  public static SetUp unknown() {
+    Frame lost = Frames.current().next().push(Mode.LOST, Relays.NOTHING);
+    try {
+      return Objects.requireNonNull(unlessPastless(lost, BuiltIn.TASK));
+    } finally {
+      Frame.leave(lost);
+    }
   }
 
   static @Nullable SetUp unlessPastless(Frame frame, BuiltIn kind) {

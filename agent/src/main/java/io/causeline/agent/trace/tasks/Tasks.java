@@ -101,7 +101,7 @@ public final class Tasks {
   public static void discard(Object pool, Object task) {
     if (task instanceof FutureTask<?> future && Outcomes.get(future) instanceof SetUp setUp) {
       if (!future.isDone()) {
-        Outcomes.noted(future).causelineSwap(setUp, QueuedRuns.unknown());
+        Outcomes.noted(future).causelineSwap(setUp, SetUp.unknown());
       }
     } else if (isApplications(task)) {
       QueuedRuns.discard(pool, task);
@@ -255,7 +255,7 @@ public final class Tasks {
 
   /** A root that wakes a library's executor is not the only one whose tasks that will run. */
   private static @Nullable SetUp orUnknown(@Nullable SetUp given, Object task) {
-    return given == null && LibraryTasks.runsUnseenQueue(task) ? QueuedRuns.unknown() : given;
+    return given == null && LibraryTasks.runsUnseenQueue(task) ? SetUp.unknown() : given;
   }
 
   /** Whether the task is of a class that the application may look for, and no wrapper. */

@@ -76,6 +76,17 @@ public final class Waits {
     }
   }
 
+  /** The same for sends that do cause it. */
+  public static void join(Frame frame, Completion sends) {
+    for (Completion send = frame.isRecorded() ? sends : null; send != null; send = send.also) {
+      if (send.hasPast()
+          && !follows(frame, send)
+          && (!Stamp.isRecord(send.record) || isNews(frame, send.record, send.tick, true))) {
+        receive(frame, send.messageForRead(), send.record, send.tick, "", true);
+      }
+    }
+  }
+
   /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
   private static boolean follows(Frame frame, Completion send) {
     return send.turn == frame.turn() || frame.continuation.follows(send);

@@ -1,0 +1,269 @@
+package io.causeline.agent.effects;
+
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.fields.StoredField;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** cats-effect 3. */
+public final class CatsHooks {
+  private static final String FIBER = "cats.effect.IOFiber";
+  private static final String SET = "cats.effect.kernel.Deferred$State$Set";
+  private static final String STD = "cats.effect.std.";
+
+  /** By the queue on which a thread waits in {@code unsafeRunSync}. */
+  private static final IdentityTable<Completion> AWAITED = new IdentityTable<>();
+
+  /** The field in which a dispatcher has captured whether it is parallel. */
+  private static final ClassFacts<Optional<StoredField>> MODES =
+      ClassFacts.from(
+          type ->
+              Reflect.instanceFields(type).stream()
+                  .filter(field -> field.getName().startsWith("parallel$") && field.trySetAccessible())
+                  .map(StoredField::new)
+                  .findFirst());
+
+  private CatsHooks() {}
+
+  private record Dispatched(SetUp giver, boolean isInSequence) {}
+
+  /** A result that a callback has offered to a fiber. Of several, only the first counts. */
+  private record Offer(Object result, @Nullable Completion past, @Nullable Offer earlier) {}
+
+  @Hook(in = FIBER, method = Hook.CONSTRUCTOR)
+  public static final class MakeIoFiber {
+    @OnMethodExit
+    public static void exit(@This Holder fiber) {
+      Fiber.make(fiber);
+    }
+  }
+
+  @Hook(in = FIBER, method = "run")
+  public static final class RunIoFiber extends RunsFiber {
+    @OnMethodEnter
+    public static Fiber.Run enter(@This Holder fiber) {
+      return Fiber.of(fiber).enter();
+    }
+  }
+
+  @Hook(
+      in = FIBER,
+      method = {"scheduleFiber", "rescheduleFiber", "scheduleOnForeignEC"})
+  public static final class ScheduleIoFiber {
+    @OnMethodEnter
+    public static void enter(@Argument(1) Holder scheduled) {
+      Fiber fiber = Fiber.of(scheduled);
+      if (!fiber.letGo()) {
+        fiber.wokenBy = Results.ownPast();
+      }
+    }
+  }
+
+  /** The fiber is its own flag, which says that it is suspended. */
+  @Hook(in = FIBER, method = "runLoop", at = "getAndSet")
+  public static final class SuspendIoFiber {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder fiber) {
+      var unused = Fiber.of(fiber).letGo();
+    }
+  }
+
+  @Hook(in = FIBER, method = "stateLoop$*", at = "ContState.compareAndSet")
+  public static final class OfferResult {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Noted state, @Argument(2) Object result) {
+      Completion own = Results.ownPast();
+      Object earlier;
+      do {
+        earlier = state.causelineOutcome();
+      } while (!state.causelineSwap(earlier, new Offer(result, own, (Offer) earlier)));
+    }
+  }
+
+  /** The callback has come before the fiber could be suspended. */
+  @Hook(in = FIBER, method = "runLoop", at = "ContState.get")
+  public static final class TakeResult {
+    @OnMethodExit
+    public static void exit(@Argument(0) Noted state, @Return @Nullable Object result) {
+      Offer first = null;
+      for (Offer offer = (Offer) state.causelineOutcome(); offer != null; offer = offer.earlier) {
+        if (offer.result == result && first == null) {
+          first = offer;
+        } else if (offer.result == result && first != null && first.past != offer.past) {
+          Results.take(Completion.UNKNOWN);
+          return;
+        }
+      }
+      Results.take(first == null ? null : first.past);
+    }
+  }
+
+  /** A fiber that is running finds this flag later. */
+  @Hook(in = FIBER, method = "*", at = "canceled=")
+  public static final class CancelIoFiber {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder cancelled) {
+      Fiber fiber = Fiber.of(cancelled);
+      if (Fiber.running() != fiber) {
+        fiber.cancelledBy = Results.ownPast();
+      }
+    }
+  }
+
+  @Hook(in = FIBER, method = "prepareFiberForCancelation")
+  public static class BeginCancelling {
+    @OnMethodEnter
+    public static void enter(@This Holder fiber) {
+      Results.take(Fiber.of(fiber).cancelledBy);
+    }
+  }
+
+  @Hook(in = FIBER, method = "execR", at = "done")
+  public static final class CancelUnstarted extends BeginCancelling {}
+
+  /** From then on, {@code join} returns this effect, which holds the outcome. */
+  @Hook(in = FIBER, method = "done", at = "pure")
+  public static final class EndIoFiber {
+    @OnMethodExit
+    public static void exit(@Return Holder outcome, @This Holder fiber) {
+      Results.leaveIn(outcome);
+      Fiber.of(fiber).end = (Completion) outcome.causelineHeld();
+    }
+  }
+
+  /** A join that has begun too late to be called back. */
+  @Hook(
+      in = FIBER,
+      method = {"*", "!isDone", "!runLoop", "!loop$*"},
+      at = "outcome")
+  public static final class ReadOutcome {
+    @OnMethodExit
+    public static void exit(@Argument(0) Holder fiber, @Return @Nullable Object outcome) {
+      if (outcome != null) {
+        Results.take(Fiber.of(fiber).end);
+      }
+    }
+  }
+
+  /** For a fiber that has ended, it returns an effect that does nothing. */
+  @Hook(in = FIBER, method = "cancel")
+  public static final class CancelEnded {
+    @OnMethodExit
+    public static void exit(@This Holder fiber) {
+      Results.take(Fiber.of(fiber).end);
+    }
+  }
+
+  @Hook(in = "cats.effect.IODeferred", method = "*", at = "compareAndSet")
+  public static final class CompleteDeferred {
+    @OnMethodEnter
+    public static void enter(@Argument(2) Holder value) {
+      Results.leaveIn(value);
+    }
+  }
+
+  /** The state of a complete {@code Deferred} of any other effect. */
+  @Hook(in = SET, method = Hook.CONSTRUCTOR)
+  public static final class SetDeferred {
+    @OnMethodExit
+    public static void exit(@This Holder value) {
+      Results.leaveIn(value);
+    }
+  }
+
+  @Hook(
+      in = {"cats.effect.IO$Pure", SET},
+      method = {"Pure#value", "Set#a"})
+  public static final class ReadValue {
+    @OnMethodEnter
+    public static void enter(@This Holder value) {
+      Results.takeFrom(value);
+    }
+  }
+
+  @Hook(in = "cats.effect.IOPlatform", method = "*", at = "offer")
+  public static final class AnswerThread {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object queue) {
+      Completion own = Results.ownPast();
+      AWAITED.update(queue, none -> own);
+    }
+  }
+
+  @Hook(in = "cats.effect.IOPlatform", method = "*", at = "poll")
+  public static final class AwaitOnThread {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object queue, @Return @Nullable Object result) {
+      Completion past = AWAITED.get(queue);
+      AWAITED.update(queue, taken -> null);
+      Results.take(result == null ? null : past);
+    }
+  }
+
+  /** Without this hook, a dispatcher's queue is as any other. */
+  @Hook(in = STD + "Dispatcher$$anon$2", method = "*", at = "unsafeOffer", optional = true)
+  public static final class GiveToDispatcher {
+    @OnMethodEnter
+    public static void enter(@Argument(1) Object task, @This Object dispatcher) {
+      StoredField mode = MODES.get(dispatcher.getClass()).orElse(null);
+      if (mode != null && task instanceof Holder registration) {
+        boolean isParallel = Boolean.TRUE.equals(mode.in(dispatcher));
+        registration.causelineHold(new Dispatched(SetUp.callback(), !isParallel));
+      }
+    }
+  }
+
+  /** What lies behind {@code Queue} and {@code Dispatcher}. Others hold the callbacks of waiters. */
+  @Hook(
+      in = {STD + "Queue$UnsafeBounded", STD + "Queue$UnsafeUnbounded", STD + "UnsafeUnbounded"},
+      method = {"take", "UnsafeBounded#drain"})
+  public static final class TakeFromQueue {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object element) {
+      if (element instanceof Holder holder && holder.causelineHeld() instanceof Dispatched task) {
+        Fiber.workFor(task.giver, task.isInSequence);
+      } else if (element != null && !isCallback(element)) {
+        Fiber.takeUnseen();
+      }
+    }
+
+    private static boolean isCallback(Object element) {
+      return element.getClass().getName().startsWith(FIBER + "$$Lambda");
+    }
+  }
+
+  /** The bodies of the effects that take from the queues which are built on a {@code Ref}. */
+  @Hook(
+      in = {STD + "Queue$AbstractQueue", STD + "Queue$Synchronous", STD + "Dequeue$BoundedDequeue", STD + "PQueue$PQueueImpl"},
+      method = "$anonfun$take*|$anonfun$tryTake*|$anonfun$_take*|$anonfun$_tryTake*",
+      optional = true)
+  public static final class TakeFromRef {
+    @OnMethodEnter
+    public static void enter() {
+      Fiber.takeUnseen();
+    }
+  }
+
+  /** Before 3.5.4, a dispatcher's worker takes a list of effects out of a variable. */
+  @Hook(in = STD + "Dispatcher$", method = "*", at = "getAndSet", optional = true)
+  public static final class TakeFromList {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object taken) {
+      if (taken != null && taken.getClass().getName().endsWith("$colon$colon")) {
+        Fiber.takeUnseen();
+      }
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.causeline.agent.effects;
+
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.agent.trace.tasks.Waits;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fiber of an effect library. Each of its runs is a continuation: the run before has set it up,
+ * and it receives the completion of whoever has woken it.
+ */
+public final class Fiber {
+  private static final ThreadLocal<@Nullable Run> RUNNING = new ThreadLocal<>();
+
+  private final SetUp start = SetUp.callback();
+
+  /** Null before the first. The library lets only one run at a time use it. */
+  private @Nullable Run latest;
+
+  /** The past of whoever has scheduled the next run, if that was not the fiber itself. */
+  volatile @Nullable Completion wokenBy;
+
+  volatile @Nullable Completion cancelledBy;
+
+  /** Its past when it counted itself among the parts of a parallel loop that have ended. */
+  volatile @Nullable Completion counted;
+
+  /** Its past at its end. */
+  volatile @Nullable Completion end;
+
+  /** One stretch of a fiber on a thread. */
+  public static final class Run {
+    private final Fiber fiber;
+    private final @Nullable Run outer;
+    private Frame frame;
+
+    /** Sets the next run up. That can begin on another thread before this one has returned. */
+    private volatile @Nullable SetUp soFar;
+
+    private Run(Fiber fiber, @Nullable Run outer, Frame frame) {
+      this.fiber = fiber;
+      this.outer = outer;
+      this.frame = frame;
+    }
+  }
+
+  /** Notes a new fiber, which is a task of the running code. */
+  static void make(Holder fiber) {
+    fiber.causelineHold(new Fiber());
+  }
+
+  static Fiber of(Holder fiber) {
+    return (Fiber) Objects.requireNonNull(fiber.causelineHeld());
+  }
+
+  /** The innermost that the thread is running. */
+  static @Nullable Fiber running() {
+    Run run = RUNNING.get();
+    return run == null ? null : run.fiber;
+  }
+
+  /** Enters a run, which lasts until {@link #leave}. */
+  Run enter() {
+    SetUp setUp = latest == null ? start : latest.soFar;
+    Completion woken = wokenBy;
+    if (woken != null) {
+      wokenBy = null;
+    }
+    Frame frame = Continuation.begin(setUp == null ? SetUp.unknown() : setUp, woken, null, null);
+    Run run = new Run(this, RUNNING.get(), frame);
+    latest = run;
+    RUNNING.set(run);
+    return run;
+  }
+
+  static void leave(@Nullable Run run) {
+    if (run == null) {
+      return;
+    }
+    try {
+      RUNNING.set(run.outer);
+      save(run);
+    } finally {
+      Continuation.end(run.frame);
+    }
+  }
+
+  /** Notes that another thread may take it up from now on. False unless it is running here. */
+  boolean letGo() {
+    Run run = RUNNING.get();
+    boolean isHere = run != null && run.fiber == this;
+    if (run != null && isHere) {
+      save(run);
+    }
+    return isHere;
+  }
+
+  private static void save(Run run) {
+    if (Frames.current().top() == run.frame) {
+      run.soFar = SetUp.callback();
+    }
+  }
+
+  /** Notes that the running code has taken work from a queue, which anybody may have put there. */
+  static void takeUnseen() {
+    workFor(SetUp.unknown(), true);
+  }
+
+  /**
+   * Makes the running fiber go on as a task of somebody else's, as a pool's thread does.
+   *
+   * @param isInSequence whether that comes after all that the fiber has done so far
+   */
+  static void workFor(SetUp giver, boolean isInSequence) {
+    Run run = RUNNING.get();
+    Frame frame = Frames.current().top();
+    if (run == null || run.frame != frame) {
+      Results.take(Completion.UNKNOWN);
+      return;
+    }
+    Completion past = isInSequence ? frame.pastSoFar() : null;
+    Continuation.end(frame);
+    run.frame = Continuation.begin(giver);
+    if (past != null) {
+      Waits.follow(run.frame, past);
+    }
+  }
+}

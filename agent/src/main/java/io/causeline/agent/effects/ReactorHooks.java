@@ -1,0 +1,173 @@
+package io.causeline.agent.effects;
+
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reactor's operators that wait for several sources, or for one on another thread. Whichever source
+ * is last goes on for them all.
+ */
+public final class ReactorHooks {
+  private static final String PACKAGE = "reactor.core.publisher.";
+  private static final String MONO_ZIP = PACKAGE + "MonoZip$ZipCoordinator";
+  private static final String WHEN = PACKAGE + "MonoWhen$WhenCoordinator";
+  private static final String ONE_ZIP = PACKAGE + "FluxZip$ZipSingleCoordinator";
+  private static final String ZIP = PACKAGE + "FluxZip$ZipCoordinator";
+  private static final String ZIPPED = PACKAGE + "FluxZip$ZipInner";
+  private static final String MERGE = PACKAGE + "FluxFlatMap$FlatMapMain";
+  private static final String BLOCK = PACKAGE + "BlockingSingleSubscriber";
+  private static final String BLOCK_OPTIONAL = PACKAGE + "BlockingOptionalMonoSubscriber";
+
+  private ReactorHooks() {}
+
+  /** The pasts of the elements that wait in one source's queue of a {@code Flux.zip}. */
+  private static final class Waiting {
+    final Queue<Optional<Completion>> pasts = new ConcurrentLinkedQueue<>();
+
+    /** Whether the queue is the source's own, and may drop or add elements as it is read. */
+    volatile boolean isFused;
+
+    static Waiting of(Holder source) {
+      return (Waiting) Objects.requireNonNull(source.causelineHeld());
+    }
+  }
+
+  /** What the thread that drains a {@code Flux.zip} has in hand. */
+  private static final class Draining {
+    @Nullable Waiting source;
+    @Nullable Completion tuple;
+
+    static Draining of(Holder zip) {
+      return (Draining) Objects.requireNonNull(zip.causelineHeld());
+    }
+  }
+
+  @Hook(
+      in = {MONO_ZIP, WHEN, ONE_ZIP, MERGE},
+      method = {"MonoZip$ZipCoordinator#signal", "WhenCoordinator#signal", "SingleCoordinator#next", "Main#onComplete"})
+  public static final class CountSource {
+    @OnMethodEnter
+    public static void enter(@This Noted count) {
+      Results.gather(count);
+    }
+  }
+
+  @Hook(in = PACKAGE + "FluxFlatMap$FlatMapInner", method = "onComplete")
+  public static final class CountMerged {
+    @OnMethodEnter
+    public static void enter(@FieldValue("parent") Noted count) {
+      Results.gather(count);
+    }
+  }
+
+  @Hook(
+      in = {MONO_ZIP, WHEN, ONE_ZIP, MERGE},
+      method = "signal|next|checkTerminated",
+      at = "apply|onError|onComplete")
+  public static final class GoOnForAll {
+    @OnMethodEnter
+    public static void enter(@This Noted count) {
+      Results.takeGathered(count);
+    }
+  }
+
+  @Hook(in = ZIPPED, method = Hook.CONSTRUCTOR)
+  public static final class MakeZipped {
+    @OnMethodExit
+    public static void exit(@This Holder source) {
+      source.causelineHold(new Waiting());
+    }
+  }
+
+  @Hook(in = ZIP, method = Hook.CONSTRUCTOR)
+  public static final class MakeZip {
+    @OnMethodExit
+    public static void exit(@This Holder zip) {
+      zip.causelineHold(new Draining());
+    }
+  }
+
+  @Hook(in = ZIPPED, method = "onNext")
+  public static final class QueueZipped {
+    @OnMethodEnter
+    public static void enter(@This Holder source, @FieldValue("sourceMode") int fusion) {
+      if (fusion == 0) {
+        Waiting.of(source).pasts.add(Optional.ofNullable(Results.ownPast()));
+      } else {
+        Waiting.of(source).isFused = true;
+      }
+    }
+  }
+
+  /** The loop reads a source's queue only to poll it. */
+  @Hook(in = ZIP, method = "drain", at = "ZipInner.queue")
+  public static final class TurnToZipped {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder source, @This Holder zip) {
+      Draining.of(zip).source = Waiting.of(source);
+    }
+  }
+
+  @Hook(in = ZIP, method = "drain", at = "poll")
+  public static final class PollZipped {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object element, @This Holder zip) {
+      Draining draining = Draining.of(zip);
+      Waiting source = draining.source;
+      if (element != null && source != null) {
+        Optional<Completion> given = source.pasts.poll();
+        Completion past = source.isFused ? Completion.UNKNOWN : given == null ? null : given.orElse(null);
+        draining.tuple = Completion.both(past, draining.tuple);
+      }
+    }
+  }
+
+  @Hook(in = ZIP, method = "drain", at = "apply")
+  public static final class EmitTuple {
+    @OnMethodEnter
+    public static void enter(@This Holder zip) {
+      Draining draining = Draining.of(zip);
+      Completion tuple = draining.tuple;
+      draining.tuple = null;
+      Results.take(tuple);
+    }
+  }
+
+  /** Each of these is its own latch. */
+  @Hook(
+      in = {BLOCK, BLOCK_OPTIONAL, PACKAGE + "BlockingMonoSubscriber", PACKAGE + "BlockingFirstSubscriber", PACKAGE + "BlockingLastSubscriber"},
+      method = "on*",
+      at = "countDown")
+  public static final class EndBlocking {
+    @OnMethodEnter
+    public static void enter(@Argument(0) CountDownLatch latch) {
+      if (latch.getCount() > 0) {
+        Results.leaveIn((Holder) latch);
+      }
+    }
+  }
+
+  @Hook(
+      in = {BLOCK, BLOCK_OPTIONAL},
+      method = "blockingGet")
+  public static final class Block {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Holder latch) {
+      Results.takeFrom(latch);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.causeline.agent.effects;
+
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Folds;
+import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.tasks.Waits;
+import org.jspecify.annotations.Nullable;
+
+/** What one task leaves for another in a library's own object. Whoever reads it is caused by it. */
+final class Results {
+  private Results() {}
+
+  /** What the running code would pass on now, or null if it has no past. */
+  static @Nullable Completion ownPast() {
+    Completion own = Frames.isThreadIdle() ? null : Completion.send(Frames.current().top(), null);
+    return own == null || own.isPastless() ? null : own;
+  }
+
+  static void leaveIn(Holder result) {
+    result.causelineHold(ownPast());
+  }
+
+  static void takeFrom(Holder result) {
+    if (result.causelineHeld() instanceof Completion past) {
+      take(past);
+    }
+  }
+
+  static void take(@Nullable Completion past) {
+    if (past != null) {
+      Waits.join(Frames.current().top(), past);
+    }
+  }
+
+  /** Adds the running code to those for whom a count waits. */
+  static void gather(Noted count) {
+    Completion own = ownPast();
+    while (own != null) {
+      Object earlier = count.causelineOutcome();
+      Completion all = Folds.shorten(Completion.both(own, (Completion) earlier), null);
+      if (count.causelineSwap(earlier, all)) {
+        return;
+      }
+    }
+  }
+
+  static void takeGathered(Noted count) {
+    take((Completion) count.causelineOutcome());
+  }
+}
