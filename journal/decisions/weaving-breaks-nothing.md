@@ -30,4 +30,25 @@ The output must be the same, and on a release that fits, every claim of the scen
 | A poll's records came in the agent's own iterator and list | See below |
 | Akka 2.6.0 lacks a hooked class | It is a gap, as it was for two missing methods, and now unwoven |
 
+**Two releases on one class path.** The find `old-guava` puts Guava 20 before 33.6, and the first version of this took a nested class of the second for a sign of the first. A nested class now counts as a sign only beside its outer one.
+
 Pekko 1.0.0's sharding and 1.3.0's remoting could not be fetched. Play's server is only linked here; `lab/finds` runs it.
+
+## Hooks that replace an object
+
+Guava's sequencer broke because a hook handed it a stand-in. So every hook that replaces an argument or a result was read, with one question: whose code can get hold of the stand-in?
+
+| Hooks | Who gets the stand-in | Now |
+|---|---|---|
+| Guava's listeners and executors | Guava | Gone |
+| Kafka's iterator | The application | Gone: `next` is hooked |
+| Kafka's list for a partition | The application | It lies behind the JDK's unmodifiable view, which shows it to nobody. Hooking that view would cost every list in the JVM |
+| The task of a thread-per-task executor | The application's `ThreadFactory` | Gone: the set-up lies with the thread |
+| Callbacks of `CompletableFuture`, items of a `SubmissionPublisher`, what `remove` and `drainTo` are given, the HTTP client's body handler and inner future | Private code of the JDK | Kept |
+| A dispatcher's task, a shutdown task, a stash's wrapper, a persistent actor's signal handler, the elements in a hub, an HTTP handler and a pool's promise | Private code of the framework | Kept |
+| An HTTP request, response or their future, in the framework and in Play | The server or client | Kept. They are of the library's own classes, and adding or removing the stamp's header is the purpose |
+| The list of child processes | The application | Kept: hiding the agent's process is the purpose |
+| A scheduled lambda, for an executor that is none of the JDK's pools | That executor | Kept. No code can cast a lambda to anything that the wrapper is not, and without it each such timer would be a gap |
+
+So the rule "no hook replaces an object" holds for other libraries, but for those two, and not for the JDK and the framework. There a stand-in is the only place for a set-up or a stamp, since a class of the JDK that is already loaded can gain no field.
+`AllHooksTest` keeps it so. And the weaver refuses a hook whose method casts the argument that it would replace, as the sequencer's does. It does not see a cast in another method.

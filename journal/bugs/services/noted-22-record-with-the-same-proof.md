@@ -19,6 +19,8 @@ We had feared a change of format. But shapes name their own fields, and a witnes
 **Without idempotence (noted-22b).** Such producers all have the id -1, so their records have a third proof, a code of the topic's id. It too is compared only if both ends have it.
 It could not take the producer's place: an old client's record would then fit any producer, or no newer client. A client whose id is out of date gives suspects until it fetches its metadata again.
 
-**What is open (noted-22c).** Clients before 3.1 keep no topic's id. Only the payload could tell their records apart. To call all their links unsure would make a suspect of every verdict across a healthy topic.
+**With no topic's id (noted-22c).** Clients before 3.1 keep none, and old brokers give none. Only the payload could tell such records apart, so this stayed open for one release.
+Now a record of a producer without idempotence has no position at an end that knows no topic's id: it is an exit or an entrance.
+To call every client before 3.1 unknown was the simpler fix. It would have given up the idempotent producers' links, which are sound, and missed a new client on an old broker.
 
 **Tests.** `CrossingsTest.aRecordOfAnotherProducerOrTopicIsNotLinked`. `KafkaIT` now links only if both ends give one producer and one topic's id. Also `lab/finds/run noted-22`.

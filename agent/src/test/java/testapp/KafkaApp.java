@@ -438,6 +438,9 @@ public final class KafkaApp {
   private KafkaProducer<String, String> producer(String... settings) {
     Map<String, Object> all = settings(settings);
     all.put("linger.ms", "30000");
+    if (MockBroker.IS_OLD) {
+      all.put("enable.idempotence", "false");
+    }
     return new KafkaProducer<>(all, OUT, OUT);
   }
 

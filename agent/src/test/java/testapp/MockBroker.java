@@ -43,6 +43,9 @@ import org.apache.kafka.common.requests.RequestUtils;
 
 /** Speaks enough of Kafka's protocol for the real client. Each topic has one partition. */
 public final class MockBroker {
+  /** Whether it knows no ids of topics, and its clients do without idempotence. */
+  static final boolean IS_OLD = Boolean.getBoolean("oldBroker");
+
   private static final short LAST_FETCH_BY_NAME = 12;
 
   private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -173,7 +176,9 @@ public final class MockBroker {
     for (var asked : request.topics()) {
       var partition = new MetadataResponseData.MetadataResponsePartition().setLeaderId(self.id());
       var topic = new MetadataResponseData.MetadataResponseTopic().setName(asked.name());
-      topic.setTopicId(new Uuid(asked.name().hashCode(), deletions.getOrDefault(asked.name(), 0)));
+      if (!IS_OLD) {
+        topic.setTopicId(new Uuid(asked.name().hashCode(), deletions.getOrDefault(asked.name(), 0)));
+      }
       answer.topics().add(topic.setPartitions(List.of(partition)));
     }
     return answer;

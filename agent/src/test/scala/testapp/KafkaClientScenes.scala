@@ -10,6 +10,8 @@ import org.apache.kafka.common.serialization.{StringDeserializer, StringSerializ
 /** What every release of Kafka's client can do. The step "read X" must follow "write X" and the earlier writes, and no other. */
 final class KafkaClientScenes(shared: Shared, broker: String) {
   private val settings = JavaMap.of[String, AnyRef]("bootstrap.servers", broker, "linger.ms", "30000")
+  private val producing = new java.util.HashMap(settings)
+  producing.put("enable.idempotence", "true")
   private val partition = new TopicPartition(s"of-${ProcessHandle.current().pid()}", 0)
 
   private def step(id: String)(code: => Unit): Unit = Errand.run(shared.system, id, () => code)
@@ -29,7 +31,7 @@ final class KafkaClientScenes(shared: Shared, broker: String) {
   }
 
   def playAll(): Unit = {
-    val producer = new KafkaProducer(settings, new StringSerializer, new StringSerializer)
+    val producer = new KafkaProducer(producing, new StringSerializer, new StringSerializer)
     for (at <- 0 to 1) step(s"write $at")(producer.send(new ProducerRecord(partition.topic, s"value $at")))
     step("close")(producer.close())
     step("iterate") {

@@ -151,6 +151,18 @@ class KafkaIT {
     playPatched(patches, "the hook Fetch does not fire");
   }
 
+  @Test
+  void aRecordWithNeitherAProducersIdNorATopicsHasNoPosition() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
+      App.run(List.of(App.agent(monitor, "kafka"), "-DoldBroker=true"), "KafkaApp", "short");
+      Positions old = new Positions(monitor.records());
+      assertThat(readsBefore(old, "read first")).containsExactly(List.of("batch", 0L));
+      assertThat(placements(old, "batch"))
+          .hasSize(2)
+          .allSatisfy(it -> assertThat(it.fields()).containsEntry("outcome", (long) WriteOutcome.UNKNOWN.ordinal()));
+    }
+  }
+
   private static Positions playPatched(Path patches, String warning) throws Exception {
     String classPath = patches + File.pathSeparator + App.classPath();
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);

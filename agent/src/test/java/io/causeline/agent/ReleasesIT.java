@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.weave.Weaver;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -56,6 +57,11 @@ class ReleasesIT {
         String path = classPath(release);
         tests.add(dynamicTest(release.name + ": agent-check", () -> check(release, path)));
         tests.add(dynamicTest(release.name + ": linking", () -> link(path)));
+        if (release.fits() && release.name.startsWith("guava")) {
+          // Class paths often have two, of which the first hides the second.
+          String both = path + File.pathSeparator + App.buildJar("/guava-");
+          tests.add(dynamicTest(release.name + ": before another", () -> check(release, both)));
+        }
         for (String scenes : release.scenes) {
           tests.add(dynamicTest(release.name + ": " + scenes, () -> play(release, path, scenes)));
         }

@@ -3,6 +3,7 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Parts;
 import io.causeline.agent.trace.tasks.Tasks;
+import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -54,11 +55,12 @@ public final class TaskHooks {
     }
   }
 
+  /** The application's factory is given the task, so the set-up lies with the thread. */
   @Hook(in = PER_TASK, method = "newThread")
   public static final class NewThread {
-    @OnMethodEnter(replacesArgument = 0)
-    public static Runnable enter(@Argument(0) Runnable task) {
-      return Tasks.wrap(task);
+    @OnMethodExit
+    public static void exit(@Argument(0) Object task, @Return Thread thread) {
+      Threads.give(thread, task);
     }
   }
 

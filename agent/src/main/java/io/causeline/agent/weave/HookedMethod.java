@@ -21,6 +21,8 @@ import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Weaves one hook into one method.
@@ -127,6 +129,7 @@ final class HookedMethod {
     }
     int replaced = enter.getAnnotation(Advice.OnMethodEnter.class).replacesArgument();
     if (replaced != NONE) {
+      refuseIfCast(argumentSlots[replaced], parameters[replaced]);
       replace(code, enteredSlot, enteredType, argumentSlots[replaced], parameters[replaced], done);
     }
     List<Object> own = new ArrayList<>();
@@ -139,6 +142,20 @@ final class HookedMethod {
     endCall(code, withAdded(own), failed, done);
     // The method's own code may begin with a frame, and two cannot share an instruction.
     code.nop();
+  }
+
+  /** A stand-in is only of the parameter's own type. */
+  private void refuseIfCast(int slot, Type declared) {
+    for (AbstractInsnNode step : method.instructions) {
+      if (step instanceof TypeInsnNode cast
+          && cast.getOpcode() == Opcodes.CHECKCAST
+          && !cast.desc.equals(declared.getInternalName())
+          && cast.getPrevious() instanceof VarInsnNode load
+          && load.getOpcode() == Opcodes.ALOAD
+          && load.var == slot) {
+        throw new IllegalArgumentException(method.name + " casts an argument to " + cast.desc);
+      }
+    }
   }
 
   private void copyFor(Bytecode code, Method exit) {

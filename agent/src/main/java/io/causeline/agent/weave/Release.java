@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Release {
   private final ClassLoader loader;
-  private final Map<String, Boolean> found = new HashMap<>();
+  private final Map<String, String> places = new HashMap<>();
 
   Release(@Nullable ClassLoader loader) {
     this.loader = Objects.requireNonNullElseGet(loader, ClassLoader::getPlatformClassLoader);
@@ -39,21 +39,38 @@ final class Release {
     if (!root.isEmpty() && !has(root, "actor.ActorSystem")) {
       return true;
     } else if (!has(root, name)) {
-      return !Signs.isNeeded(name, sign -> has(root, sign))
+      return !Signs.isNeeded(name, sign -> holds(root, sign))
           || target.missWhole("this release has no class " + target.name);
     } else if (target.artifact == Artifact.JDK) {
       return true;
     }
     try (InputStream file = loader.getResourceAsStream(fileOf(root, name))) {
       return file == null
-          || target.weave(loader, file.readAllBytes(), false, sign -> has(root, sign)).fits();
+          || target.weave(loader, file.readAllBytes(), false, sign -> holds(root, sign)).fits();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** A second release further down the class path does not count for a class that it hides. */
+  private boolean holds(String root, String sign) {
+    int nesting = sign.indexOf('$');
+    String outer = nesting < 0 ? "" : placeOf(root, sign.substring(0, nesting));
+    return outer.isEmpty() ? has(root, sign) : outer.equals(placeOf(root, sign));
+  }
+
   private boolean has(String root, String name) {
-    return found.computeIfAbsent(fileOf(root, name), file -> loader.getResource(file) != null);
+    return !placeOf(root, name).isEmpty();
+  }
+
+  /** The address of the folder that has the class; empty if there is none. */
+  private String placeOf(String root, String name) {
+    return places.computeIfAbsent(
+        fileOf(root, name),
+        file -> {
+          String address = Objects.toString(loader.getResource(file), "");
+          return address.substring(0, address.lastIndexOf('/') + 1);
+        });
   }
 
   private static String fileOf(String root, String name) {

@@ -142,9 +142,13 @@ public final class Weaver implements ClassFileTransformer {
     return weave(loader, target, bytes, false);
   }
 
-  /** The internal names of the classes that it rewrites. */
+  /** The internal names of the classes that it rewrites, and of those that tell of their jars. */
   public Set<String> classNames() {
     return targets.keySet();
+  }
+
+  List<String> hookedClassNames() {
+    return targets.values().stream().filter(Target::isChanged).map(target -> target.name).toList();
   }
 
   private ClassFileTransformer forLoaded(Set<Class<?>> types) {

@@ -1,6 +1,7 @@
 package io.causeline.agent.weave;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.causeline.agent.weave.Advice.Argument;
@@ -56,6 +57,10 @@ public class HookedMethodTest {
     public Object apply(Object given) {
       return List.of(given);
     }
+
+    public int lengthOf(Object text) {
+      return ((String) text).length();
+    }
   }
 
   /** Sees everything. */
@@ -108,6 +113,25 @@ public class HookedMethodTest {
     }
   }
 
+  /** Would hand the method something that it cannot take. */
+  @Hook(in = "", method = "lengthOf")
+  public static final class ReplaceWhatIsCast {
+    @OnMethodEnter(replacesArgument = 0)
+    public static Object enter() {
+      return 7;
+    }
+  }
+
+  /** Sees one call inside a method. */
+  @Hook(in = "", method = "app*", at = "List.of")
+  public static final class WatchCall {
+    @OnMethodExit
+    public static void exit(
+        @Argument(0) Object given, @Return Object list, @FieldValue("made") double made) {
+      SEEN.add(given + " " + list + " " + made);
+    }
+  }
+
   @BeforeEach
   void forget() {
     SEEN.clear();
@@ -135,6 +159,21 @@ public class HookedMethodTest {
     assertThat(List.<Object>of("a", "b", "c", 7))
         .map(subject)
         .containsExactly(List.of("A"), "B", List.of("c"), List.of(7));
+  }
+
+  @Test
+  void anArgumentThatTheMethodCastsIsNotReplaced() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> woven(classFile(), ReplaceWhatIsCast.class))
+        .withMessage("lengthOf casts an argument to java/lang/String");
+  }
+
+  @Test
+  void aHookOnOneCallSeesItsOperandsAndItsCallersFields() throws Exception {
+    @SuppressWarnings("unchecked")
+    var subject = (UnaryOperator<Object>) woven(classFile(), WatchCall.class);
+    assertThat(subject.apply("a")).isEqualTo(List.of("a"));
+    assertThat(SEEN).containsExactly("a [a] 1.5");
   }
 
   @Test

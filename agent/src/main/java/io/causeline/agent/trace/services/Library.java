@@ -55,9 +55,13 @@ public enum Library {
 
   /** Call it when the application first uses the library. */
   public void checkVersion(String version) {
-    if (!Pattern.matches(knownVersions, version)) {
+    if (!knows(version)) {
       distrust(version + " is not a version that the agent knows");
     }
+  }
+
+  boolean knows(String version) {
+    return Pattern.matches(knownVersions, version);
   }
 
   /** Says that the library has done something for which this hook should have fired. */

@@ -29,7 +29,7 @@ public final class Threads {
       List.of("kotlinx.coroutines.", "cats.effect.", "zio.");
 
   /** A thread begins its task only when it first needs a frame, but its time runs from here. */
-  private record Started(SetUp setUp, int tick) {}
+  private record Started(SetUp setUp, int tick, @Nullable Object task) {}
 
   private Threads() {}
 
@@ -45,8 +45,16 @@ public final class Threads {
       if (setUp != null) {
         // A library's thread may work for everybody, so it is in doubt at once, as a long task is.
         int tick = OwnCode.includes(starter) ? Ticks.now() : Ticks.longAgo();
-        Outcomes.noted(thread).causelineNote(new Started(setUp, tick));
+        Outcomes.noted(thread).causelineNote(new Started(setUp, tick, null));
       }
+    }
+  }
+
+  /** Notes that an executor has made a thread for one task of the running code's. */
+  public static void give(Thread thread, Object task) {
+    SetUp setUp = Tasks.setUp(task);
+    if (setUp != null) {
+      Outcomes.noted(thread).causelineNote(new Started(setUp, Ticks.now(), task));
     }
   }
 
@@ -55,7 +63,11 @@ public final class Threads {
     Thread thread = Thread.currentThread();
     if (Outcomes.get(thread) instanceof Started started) {
       Outcomes.noted(thread).causelineNote(null);
-      Continuation.begin(started.setUp).continuation.beganIn(started.tick);
+      Frame frame =
+          started.task == null
+              ? Continuation.begin(started.setUp)
+              : Continuation.beginTask(started.setUp, started.task);
+      frame.continuation.beganIn(started.tick);
     }
     JvmHooks.begin();
   }
