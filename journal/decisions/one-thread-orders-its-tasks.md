@@ -14,6 +14,6 @@
 
 **Cost.** Two more records for a task that sends, and about one for a task that does not. Other executors pay two reads of the pool's sizes.
 
-**Tests that changed.** `fixedAfresh`, `scheduledAfresh` and `afterExecute` used a pool of one to show that a reused thread orders nothing. They now use a pool of two whose factory makes only one thread. `utilTimer` now claims order and no cause.
+**Tests that changed.** `fixedAfresh`, `scheduledAfresh`, `afterExecute` and the programs of `RandomOrderIT` used a pool of one to show that a reused thread orders nothing. They now use a pool of two whose factory makes only one thread. `utilTimer` now claims order and no cause.
 
 **Tests.** The scenes `oneThread-*` in `OrderIT`; `lab/finds/run one-thread`, which also runs `one-thread-through`.

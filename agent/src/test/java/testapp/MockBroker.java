@@ -177,7 +177,8 @@ public final class MockBroker {
       var partition = new MetadataResponseData.MetadataResponsePartition().setLeaderId(self.id());
       var topic = new MetadataResponseData.MetadataResponseTopic().setName(asked.name());
       if (!IS_OLD) {
-        topic.setTopicId(new Uuid(asked.name().hashCode(), deletions.getOrDefault(asked.name(), 0)));
+        topic.setTopicId(
+            new Uuid(asked.name().hashCode(), deletions.getOrDefault(asked.name(), 0)));
       }
       answer.topics().add(topic.setPartitions(List.of(partition)));
     }

@@ -31,7 +31,7 @@ object RandomApp {
 final class World(val system: ActorSystem, val without: Set[String]) {
   val sink: ActorRef = system.actorOf(Props(new Runner), "sink")
   val cached: ExecutorService = Executors.newCachedThreadPool()
-  val single: ExecutorService = Executors.newSingleThreadExecutor()
+  val single: ExecutorService = Executors.newFixedThreadPool(2, WaitScenes.oneThreadOnly())
   val forkJoin: ForkJoinPool = new ForkJoinPool(2)
   val scheduled: ScheduledExecutorService = Executors.newScheduledThreadPool(2)
   val pools: Vector[ExecutorService] = Vector(cached, forkJoin, scheduled) ++

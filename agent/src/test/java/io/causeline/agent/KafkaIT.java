@@ -159,7 +159,10 @@ class KafkaIT {
       assertThat(readsBefore(old, "read first")).containsExactly(List.of("batch", 0L));
       assertThat(placements(old, "batch"))
           .hasSize(2)
-          .allSatisfy(it -> assertThat(it.fields()).containsEntry("outcome", (long) WriteOutcome.UNKNOWN.ordinal()));
+          .allSatisfy(
+              it ->
+                  assertThat(it.fields())
+                      .containsEntry("outcome", (long) WriteOutcome.UNKNOWN.ordinal()));
     }
   }
 

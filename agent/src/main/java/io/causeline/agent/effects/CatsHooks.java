@@ -31,7 +31,8 @@ public final class CatsHooks {
       ClassFacts.from(
           type ->
               Reflect.instanceFields(type).stream()
-                  .filter(field -> field.getName().startsWith("parallel$") && field.trySetAccessible())
+                  .filter(
+                      field -> field.getName().startsWith("parallel$") && field.trySetAccessible())
                   .map(StoredField::new)
                   .findFirst());
 
@@ -225,7 +226,9 @@ public final class CatsHooks {
     }
   }
 
-  /** What lies behind {@code Queue} and {@code Dispatcher}. Others hold the callbacks of waiters. */
+  /**
+   * What lies behind {@code Queue} and {@code Dispatcher}. Others hold the callbacks of waiters.
+   */
   @Hook(
       in = {STD + "Queue$UnsafeBounded", STD + "Queue$UnsafeUnbounded", STD + "UnsafeUnbounded"},
       method = {"take", "UnsafeBounded#drain"})
@@ -246,7 +249,12 @@ public final class CatsHooks {
 
   /** The bodies of the effects that take from the queues which are built on a {@code Ref}. */
   @Hook(
-      in = {STD + "Queue$AbstractQueue", STD + "Queue$Synchronous", STD + "Dequeue$BoundedDequeue", STD + "PQueue$PQueueImpl"},
+      in = {
+        STD + "Queue$AbstractQueue",
+        STD + "Queue$Synchronous",
+        STD + "Dequeue$BoundedDequeue",
+        STD + "PQueue$PQueueImpl"
+      },
       method = "$anonfun$take*|$anonfun$tryTake*|$anonfun$_take*|$anonfun$_tryTake*",
       optional = true)
   public static final class TakeFromRef {

@@ -16,12 +16,15 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** Kotlin's coroutines are not followed. What one does has an unknown past, besides what is seen. */
+/**
+ * Kotlin's coroutines are not followed. What one does has an unknown past, besides what is seen.
+ */
 public final class CoroutineHooks {
   private static final String INTERNAL = "kotlin.coroutines.jvm.internal.";
 
   /** A generator, such as a {@code sequence}, runs only when its reader asks for more. */
-  private static final ClassFacts<Boolean> GENERATORS = ClassFacts.from(CoroutineHooks::isGenerator);
+  private static final ClassFacts<Boolean> GENERATORS =
+      ClassFacts.from(CoroutineHooks::isGenerator);
 
   /** The frame that waits in {@code runBlocking}, whose own work the coroutines inside are. */
   private static final ThreadLocal<@Nullable Frame> BLOCKED = new ThreadLocal<>();

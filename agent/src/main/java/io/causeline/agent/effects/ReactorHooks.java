@@ -58,7 +58,12 @@ public final class ReactorHooks {
 
   @Hook(
       in = {MONO_ZIP, WHEN, ONE_ZIP, MERGE},
-      method = {"MonoZip$ZipCoordinator#signal", "WhenCoordinator#signal", "SingleCoordinator#next", "Main#onComplete"})
+      method = {
+        "MonoZip$ZipCoordinator#signal",
+        "WhenCoordinator#signal",
+        "SingleCoordinator#next",
+        "Main#onComplete"
+      })
   public static final class CountSource {
     @OnMethodEnter
     public static void enter(@This Noted count) {
@@ -130,7 +135,8 @@ public final class ReactorHooks {
       Waiting source = draining.source;
       if (element != null && source != null) {
         Optional<Completion> given = source.pasts.poll();
-        Completion past = source.isFused ? Completion.UNKNOWN : given == null ? null : given.orElse(null);
+        Completion past =
+            source.isFused ? Completion.UNKNOWN : given == null ? null : given.orElse(null);
         draining.tuple = Completion.both(past, draining.tuple);
       }
     }
@@ -149,7 +155,13 @@ public final class ReactorHooks {
 
   /** Each of these is its own latch. */
   @Hook(
-      in = {BLOCK, BLOCK_OPTIONAL, PACKAGE + "BlockingMonoSubscriber", PACKAGE + "BlockingFirstSubscriber", PACKAGE + "BlockingLastSubscriber"},
+      in = {
+        BLOCK,
+        BLOCK_OPTIONAL,
+        PACKAGE + "BlockingMonoSubscriber",
+        PACKAGE + "BlockingFirstSubscriber",
+        PACKAGE + "BlockingLastSubscriber"
+      },
       method = "on*",
       at = "countDown")
   public static final class EndBlocking {

@@ -100,7 +100,10 @@ public final class ZioHooks {
   }
 
   /** Only the part that counts last completes the promise for which the loop waits. */
-  @Hook(in = "zio.ZIO$", method = "*foreachParUnboundedDiscard*", at = "incrementAndGet|decrementAndGet")
+  @Hook(
+      in = "zio.ZIO$",
+      method = "*foreachParUnboundedDiscard*",
+      at = "incrementAndGet|decrementAndGet")
   public static final class CountLoopsPart {
     @OnMethodEnter
     public static void enter() {

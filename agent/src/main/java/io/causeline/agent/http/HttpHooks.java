@@ -146,7 +146,8 @@ public final class HttpHooks {
   public static final class FindFault {
     @OnMethodExit
     public static void exit(@This Object fault) throws ReflectiveOperationException {
-      HttpConnection connection = StreamActor.running() == null ? null : Interpreter.knownConnection(fault);
+      HttpConnection connection =
+          StreamActor.running() == null ? null : Interpreter.knownConnection(fault);
       if (connection != null) {
         connection.readFault();
       }

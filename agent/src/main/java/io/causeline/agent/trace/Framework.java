@@ -7,7 +7,17 @@ import java.util.List;
 public final class Framework {
   /** Hooks name the classes of other libraries in full. No package of the framework begins so. */
   private static final List<String> LIBRARIES =
-      List.of("org.", "jdk.", "io.grpc.", "play.", "sun.", "com.", "cats.", "zio.", "reactor.", "kotlin");
+      List.of(
+          "org.",
+          "jdk.",
+          "io.grpc.",
+          "play.",
+          "sun.",
+          "com.",
+          "cats.",
+          "zio.",
+          "reactor.",
+          "kotlin");
 
   /** The probe's actors and messages count as the framework's, so they leave no record. */
   private static final String PROBE = "io.causeline.probe.";

@@ -117,7 +117,8 @@ final class ClassWeaver extends ClassVisitor {
         if (!onlyCallsItsNamesake(this)) {
           for (Site site : matching) {
             if (weave(this, site)) {
-              Objects.requireNonNull(hooked.get(site)).add(Objects.requireNonNull(site.nameFor(name)));
+              Objects.requireNonNull(hooked.get(site))
+                  .add(Objects.requireNonNull(site.nameFor(name)));
             }
           }
         }

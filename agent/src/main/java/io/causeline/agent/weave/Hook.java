@@ -41,9 +41,9 @@ public @interface Hook {
   /**
    * If given, the advice surrounds each call of this method, or read of this field, inside the
    * hooked methods. The name may follow the end of its class's name and a dot. {@code name=} is a
-   * field's write, and {@code one|other} is either. The arguments are
-   * then that instruction's operands, beginning with its receiver. It cannot be used in the JDK's
-   * classes, or in a constructor.
+   * field's write, and {@code one|other} is either. The arguments are then that instruction's
+   * operands, beginning with its receiver. It cannot be used in the JDK's classes, or in a
+   * constructor.
    */
   String at() default "";
 

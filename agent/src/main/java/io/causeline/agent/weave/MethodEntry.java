@@ -11,7 +11,9 @@ record MethodEntry(String classEnding, List<String> names, boolean optional) {
     boolean mayLack = entry.endsWith("?");
     String names = entry.substring(hash + 1, entry.length() - (mayLack ? 1 : 0));
     return new MethodEntry(
-        entry.substring(0, Math.max(hash, 0)), List.of(names.split("\\|", -1)), mayLack || entry.startsWith("!"));
+        entry.substring(0, Math.max(hash, 0)),
+        List.of(names.split("\\|", -1)),
+        mayLack || entry.startsWith("!"));
   }
 
   boolean isMissing(String className, Set<String> hooked) {

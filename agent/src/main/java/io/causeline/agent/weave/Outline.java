@@ -21,7 +21,9 @@ final class Outline {
 
   private Outline() {}
 
-  /** The owner and name of what the instruction calls, reads or writes. Null if it cannot be moved. */
+  /**
+   * The owner and name of what the instruction calls, reads or writes. Null if it cannot be moved.
+   */
   static @Nullable String memberOf(AbstractInsnNode step) {
     if (step instanceof MethodInsnNode call && !call.name.equals(Hook.CONSTRUCTOR)) {
       return call.owner + "." + Site.plainName(call.name);

@@ -27,10 +27,11 @@ final class Release {
   boolean fits(Artifact artifact, Collection<Target> targets) {
     String generation = artifact.generation();
     return Privileged.get(
-        () -> (generation == null || has("", generation)) &&
-            targets.stream()
-                .filter(target -> target.artifact == artifact && target.isChanged())
-                .allMatch(this::fits));
+        () ->
+            (generation == null || has("", generation))
+                && targets.stream()
+                    .filter(target -> target.artifact == artifact && target.isChanged())
+                    .allMatch(this::fits));
   }
 
   private boolean fits(Target target) {

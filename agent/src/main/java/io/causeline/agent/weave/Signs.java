@@ -123,10 +123,13 @@ final class Signs {
               entry("cats.effect.", "cats.effect.unsafe.IORuntime"),
               entry("cats.effect.kernel.", "cats.effect.kernel.Deferred"),
               entry("cats.effect.std.", "cats.effect.std.Dispatcher"),
-              entry("cats.effect.std.Dispatcher$Registration", "cats.effect.std.Dispatcher$RegState"),
+              entry(
+                  "cats.effect.std.Dispatcher$Registration", "cats.effect.std.Dispatcher$RegState"),
               entry("cats.effect.std.Dispatcher$$anon", NEVER),
               entry("cats.effect.std.Queue$UnsafeUnbounded", NEVER),
-              entry("cats.effect.std.UnsafeUnbounded", "cats.effect.std.Dispatcher !cats.effect.std.Queue$UnsafeUnbounded"),
+              entry(
+                  "cats.effect.std.UnsafeUnbounded",
+                  "cats.effect.std.Dispatcher !cats.effect.std.Queue$UnsafeUnbounded"),
               entry("zio.", "zio.Unsafe"),
               entry("zio.internal.FiberRuntime$$anon", "zio.Queue$QueueImpl"),
               entry("zio.Queue$$anon", "zio.Unsafe !zio.Queue$QueueImpl"),

@@ -85,7 +85,8 @@ public final class Site {
     if (!written.contains("*")) {
       return written.equals(plainName(method));
     }
-    return !method.startsWith("<") && method.matches(Pattern.quote(written).replace("*", "\\E.*\\Q"));
+    return !method.startsWith("<")
+        && method.matches(Pattern.quote(written).replace("*", "\\E.*\\Q"));
   }
 
   boolean matches(int access, String name, String descriptor) {

@@ -21,7 +21,11 @@ class AllHooksTest {
   void noHookReplacesAnObjectInAnyOtherLibrary() {
     assertThat(AllHooks.list())
         .filteredOn(AllHooksTest::replaces)
-        .filteredOn(site -> !Stream.of(site.hook().in()).map(Artifact::of).allMatch(MAY_GET_STAND_INS::contains))
+        .filteredOn(
+            site ->
+                !Stream.of(site.hook().in())
+                    .map(Artifact::of)
+                    .allMatch(MAY_GET_STAND_INS::contains))
         .map(Site::name)
         // The first hands its list to the JDK's view. The second waits on the response's future.
         .containsExactlyInAnyOrder("ListPartition", "ServeOnNetty");
@@ -34,8 +38,12 @@ class AllHooksTest {
       String name = Artifact.asHooksName(full);
       String root = full.substring(0, full.length() - name.length());
       String jar = jarOf(full);
-      if (jar != null && Artifact.of(full) != Artifact.JDK && Signs.isNeeded(name, sign -> jarOf(root, sign) != null)) {
-        assertThat(Signs.classesOf(name)).as("the signs of " + name).anyMatch(sign -> jar.equals(jarOf(root, sign)));
+      if (jar != null
+          && Artifact.of(full) != Artifact.JDK
+          && Signs.isNeeded(name, sign -> jarOf(root, sign) != null)) {
+        assertThat(Signs.classesOf(name))
+            .as("the signs of " + name)
+            .anyMatch(sign -> jar.equals(jarOf(root, sign)));
       }
     }
   }
@@ -43,7 +51,8 @@ class AllHooksTest {
   private static boolean replaces(Site site) {
     Method enter = site.enter();
     Method exit = site.exit();
-    return (enter != null && enter.getAnnotation(Advice.OnMethodEnter.class).replacesArgument() >= 0)
+    return (enter != null
+            && enter.getAnnotation(Advice.OnMethodEnter.class).replacesArgument() >= 0)
         || (exit != null && exit.getAnnotation(Advice.OnMethodExit.class).replacesResult());
   }
 

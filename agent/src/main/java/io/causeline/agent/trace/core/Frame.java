@@ -393,7 +393,9 @@ public final class Frame extends OwnCarrier {
   /** Sends that come after all that has been done here. It opens no strand for them. */
   public @Nullable Completion pastSoFar() {
     Completion inputs =
-        mode == Mode.STRAND && earlierRun == null && earlierTasks == null ? continuation.pastUnlessOpen() : null;
+        mode == Mode.STRAND && earlierRun == null && earlierTasks == null
+            ? continuation.pastUnlessOpen()
+            : null;
     if (inputs != null || !isRecorded() || !hasPast()) {
       return inputs;
     }

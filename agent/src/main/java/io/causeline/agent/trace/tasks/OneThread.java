@@ -49,7 +49,8 @@ public final class OneThread {
     Class<?> maker = Threads.firstCaller(type -> !isPartOfMaking(type)).orElse(Object.class);
     if (Tasks.isApplicationsCode(maker) || Framework.owns(maker)) {
       boolean endless =
-          queue.getClass().getClassLoader() == null && queue.remainingCapacity() > Integer.MAX_VALUE / 2;
+          queue.getClass().getClassLoader() == null
+              && queue.remainingCapacity() > Integer.MAX_VALUE / 2;
       BY_EXECUTOR.update(pool, none -> new OneThread(endless));
     }
   }
