@@ -1,5 +1,9 @@
 package io.causeline.agent;
 
+import io.causeline.agent.weave.Rebrand;
+import java.nio.file.FileSystems;
+import java.nio.file.FileSystem;
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.recorder.doubles.Transcript.Entry;
@@ -105,17 +109,25 @@ public final class Roll {
     Attributes main = manifest.getMainAttributes();
     main.put(Attributes.Name.MANIFEST_VERSION, "1.0");
     main.putValue("Premain-Class", "rollcall.RollCall");
-    main.put(
-        Attributes.Name.CLASS_PATH,
-        ClassReader.class.getProtectionDomain().getCodeSource().getLocation().toString());
+    main.putValue("Boot-Class-Path", jar.getFileName().toString());
+    URI asm = ClassReader.class.getProtectionDomain().getCodeSource().getLocation().toURI();
     try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar), manifest);
-        Stream<Path> classes = Files.list(App.TEST_CLASSES.resolve("rollcall"))) {
-      for (Path file : classes.toList()) {
-        out.putNextEntry(new JarEntry("rollcall/" + file.getFileName()));
-        Files.copy(file, out);
-      }
+        FileSystem library = FileSystems.newFileSystem(Path.of(asm))) {
+      copy(App.TEST_CLASSES.resolve("rollcall"), "rollcall/", out);
+      copy(library.getPath("org/objectweb/asm"), "rollcall/asm/", out);
     }
     return "-javaagent:" + jar + "=" + folder.toAbsolutePath() + "," + applications;
+  }
+
+  /** ASM gets another package, since the application may have an older one. */
+  private static void copy(Path classes, String to, JarOutputStream out) throws IOException {
+    try (Stream<Path> files = Files.list(classes)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        out.putNextEntry(new JarEntry(to + file.getFileName()));
+        byte[] original = Files.readAllBytes(file);
+        out.write(Rebrand.move(original, "org.objectweb.asm", "rollcall.asm", text -> text));
+      }
+    }
   }
 
   /** How many messages the last comparison has looked for. */
