@@ -17,4 +17,4 @@ A classic `persistAll` has a callback for each event, and `defer` has no event.
 
 **The verifier** counts a `persists` among the causes of the later sends of its step or callback. A chain must show it where it fits the clause's target. Elsewhere it may have no record.
 
-**Tests.** Both finds, `WritesIT`, the rule tests in `edges.tests`, and the property test, whose random runs had such events already.
+**Tests.** Both finds, persists-causes-no-publication for a write of three events, `WritesIT`, the rule tests in `edges.tests`, and the property test, whose random runs had such events already.

@@ -26,4 +26,4 @@ A table from the message's object to its stamp would need no hooks, but a case o
 
 **Cost.** It was not timed. A controller writes one record for each confirmation or demand that it takes, and three for a delivery, where it used to write a step for every message.
 
-**Tests.** The find, which now has 144 of 144 verdicts right and no gap. `ReliableIT` plays point to point, chunks, work pulling and sharding, each with and without a durable queue, and each with a consumer that ends before it confirms.
+**Tests.** The find, which now has 144 of 144 verdicts right and no gap. work-pulling-hides-causes has two members, and a worker that ends: 140 of 140. `ReliableIT` plays point to point, chunks, work pulling and sharding, each with and without a durable queue, and each with a consumer that ends before it confirms.

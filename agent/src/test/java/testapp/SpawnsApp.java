@@ -1,5 +1,8 @@
 package testapp;
 
+import org.apache.pekko.actor.typed.Behavior;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -71,12 +74,40 @@ public record SpawnsApp(ActorSystem system) {
     play("rememberedMessage", it -> Doer.tell(region("C", it, true), Asker.note("wake")));
     play("rememberedStart", it -> Doer.tell(region("D", it, true), start));
     play("daemon", this::startDaemon);
-    play("factory", it -> spawnInFactory("E", it, false));
-    play("rememberedFactory", it -> spawnInFactory("F", it, true));
+    play("factory", it -> inFactory("E", false, () -> system.actorOf(it)));
+    play("rememberedFactory", it -> inFactory("F", true, () -> system.actorOf(it)));
+    play("factorysThread", it -> inFactory("G", false, new Thread(() -> system.actorOf(it))::start));
+    waitInFactory();
+  }
+
+  /** Only the factory's wait leads from the scene's step to its entity's child. */
+  private void waitInFactory() throws InterruptedException {
+    CompletableFuture<Props> child = new CompletableFuture<>();
+    Supplier<Behavior<Note>> factory =
+        () -> {
+          Props got = child.join();
+          return Behaviors.setup(
+              context -> {
+                Adapter.actorOf(context, got);
+                return Behaviors.ignore();
+              });
+        };
+    wake("H", false, factory);
+    play("waitingFactory", child::complete);
   }
 
   /** The function that makes an entity's behavior runs in its shard. */
-  private void spawnInFactory(String name, Props helper, boolean remembers) {
+  private void inFactory(String name, boolean remembers, Runnable deed) {
+    wake(
+        name,
+        remembers,
+        () -> {
+          deed.run();
+          return Behaviors.ignore();
+        });
+  }
+
+  private void wake(String name, boolean remembers, Supplier<Behavior<Note>> factory) {
     var typed = Adapter.toTyped(system);
     var sharding = org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding.get(typed);
     var settings = org.apache.pekko.cluster.sharding.typed.ClusterShardingSettings.create(typed);
@@ -84,10 +115,7 @@ public record SpawnsApp(ActorSystem system) {
     sharding.init(
         Entity.of(
                 type,
-                entity -> {
-                  system.actorOf(helper);
-                  return Behaviors.ignore();
-                })
+                entity -> factory.get())
             .withSettings(settings.withRememberEntities(remembers)));
     sharding.entityRefFor(type, "a b").tell(Asker.note("wake"));
   }

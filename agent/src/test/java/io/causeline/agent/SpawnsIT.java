@@ -36,7 +36,9 @@ class SpawnsIT {
         "rememberedStart",
         "daemon",
         "factory",
-        "rememberedFactory"
+        "rememberedFactory",
+        "factorysThread",
+        "waitingFactory"
       })
   void aStartComesAfterTheStepThatAskedForIt(String scene) {
     Entry end = step(scene + "/end");

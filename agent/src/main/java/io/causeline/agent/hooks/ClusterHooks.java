@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.actors.EntityStarts;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.Gossip;
@@ -45,7 +46,7 @@ public final class ClusterHooks {
   public static final class EntityWanted {
     @OnMethodEnter
     public static void enter(@Argument(0) String entityId) {
-      Spawns.putOff(entityId);
+      EntityStarts.putOff(entityId);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.actors.EntityStarts;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
@@ -364,13 +365,27 @@ public final class LifecycleHooks {
     }
   }
 
-  /** A shard runs the application's entity factory while it delivers the first message. */
+  /** What a shard does to find or start an entity is no transport of the message in hand. */
   @Hook(in = "cluster.sharding.Shard", method = "getOrCreateEntity")
-  public static final class EntityFactory extends LeavesTransport {
+  public static final class FindEntity extends LeavesTransport {
     @OnMethodEnter
-    public static Frame enter(@Argument(0) String entityId) {
-      Spawns.seek(entityId);
+    public static Frame enter() {
       return Lane.originateInActor();
+    }
+  }
+
+  @Hook(in = "cluster.sharding.Shard", method = "getOrCreateEntity", at = "Function1.apply")
+  public static final class EntityFactory {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@Argument(1) Object entityId) {
+      return EntityStarts.beginFactory((String) entityId);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Frame factory) {
+      if (factory != null) {
+        EntityStarts.endFactory(factory);
+      }
     }
   }
 

@@ -70,10 +70,6 @@ public final class Answers {
   @DontInline
   public static void send(Frame frame, Object message, OwnCarrier out) {
     TracedActor traced = frame.traced;
-    if (Spawns.isFactory(frame) && !frame.answering) {
-      Carrier request = Spawns.requestFor(frame);
-      frame.causelineCarry(request.causelineRecord(), request.causelineTick(), null);
-    }
     if (traced != null && traced.controller != null) {
       traced.controller.send(frame, message, out);
     } else if (traced == null && endsRelaying(frame, message)) {
@@ -91,8 +87,7 @@ public final class Answers {
   }
 
   /**
-   * Such a send becomes a root when it is received. But sharding also runs the application's own
-   * code, such as an entity's factory, and a killed container's ring must have that code's sends.
+   * Such a send becomes a root when it is received. But sharding sends the application's own stop messages, and a killed container's ring must have those.
    */
   private static void sendWithNoPast(Frame frame, Object message, OwnCarrier out) {
     if (frame.traced != null
@@ -113,9 +108,7 @@ public final class Answers {
   }
 
   private static boolean answers(Frame frame, TracedActor traced, Object message) {
-    if (Spawns.isFactory(frame)) {
-      return hasPast(frame);
-    } else if (traced.frameworkRole == FrameworkRole.SILENT
+    if (traced.frameworkRole == FrameworkRole.SILENT
         || frame.relays == Frame.Relays.NOTHING) {
       return false;
     } else if (message == BuiltIn.TIMER

@@ -21,57 +21,7 @@ import org.jspecify.annotations.Nullable;
  * its shard starts it. Any other child starts after its parent's spawn.
  */
 public final class Spawns {
-  /** Spares other JVMs a look for each message that a shard delivers. */
-  private static boolean anyPutOff;
-
-  /** What a shard has been asked for, of the entities that it could not start at once. */
-  static final class Requests {
-    private final Map<String, Carrier> firstById = new HashMap<>();
-
-    /** That of the entity which the shard is looking for now. */
-    private @Nullable Carrier sought;
-  }
-
   private Spawns() {}
-
-  /** Notes that the running shard will start this entity later, for the message in hand. */
-  public static void putOff(String entityId) {
-    Frame frame = Frames.current().top();
-    TracedActor shard = frame.traced;
-    if (shard != null) {
-      anyPutOff = true;
-      if (shard.requests == null) {
-        shard.requests = new Requests();
-      }
-      OwnCarrier request = new OwnCarrier();
-      request.causelineCarry(frame.record, frame.tick, null);
-      shard.requests.firstById.putIfAbsent(entityId, request);
-    }
-  }
-
-  /** Notes that the running shard looks for this entity, and starts it unless it runs. */
-  public static void seek(String entityId) {
-    TracedActor shard = anyPutOff ? Lane.runningTraced() : null;
-    if (shard != null && shard.requests != null) {
-      shard.requests.sought = shard.requests.firstById.remove(entityId);
-    }
-  }
-
-  /** Whether this frame is a shard's that starts an entity, and so runs that entity's factory. */
-  static boolean isFactory(Frame frame) {
-    return frame.traced != null
-        && frame.traced.role == Role.SHARD
-        && frame.relays == Frame.Relays.NOTHING;
-  }
-
-  /** The send for which a factory runs. */
-  static Carrier requestFor(Frame factory) {
-    Requests requests = Objects.requireNonNull(factory.traced).requests;
-    // The shard's own frame, with the message in hand, lies just below the factory's.
-    return requests != null && requests.sought != null
-        ? requests.sought
-        : factory.stack.below(factory);
-  }
 
   /** Adds to the stamp of a spawn that one of the framework's actors has just made. */
   public static void complete(Frame frame, TracedActor child) {
@@ -79,9 +29,8 @@ public final class Spawns {
     if (parent == null || parent != child.parent || !frame.isFrameworks()) {
       return;
     }
-    if (isFactory(frame)) {
-      Carrier request = requestFor(frame);
-      child.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SPAWN);
+    if (EntityStarts.isStarting(frame)) {
+      child.causelineCarry(frame.record, frame.tick, BuiltIn.SPAWN);
     } else if (frame.answering) {
       TracedActor elder = spawnedElderOf(child);
       if (elder != null) {

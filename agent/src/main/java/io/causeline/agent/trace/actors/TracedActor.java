@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import java.util.Map;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
@@ -129,8 +130,8 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Null unless it waits for an answer from its journal or snapshot store. */
   public @Nullable StoreRequests storeRequests;
 
-  /** Null unless it is a shard that has put off an entity's start. */
-  Spawns.@Nullable Requests requests;
+  /** For a shard, the first request for each entity that it cannot start yet, by id. */
+  @Nullable Map<String, Carrier> wanted;
 
   /** Null unless it is one of reliable delivery's actors. */
   @Nullable Controller controller;
@@ -160,7 +161,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     entity = parent != null && candidate != null && parent.isParentOf(self) ? candidate : null;
     Absences.spawn(spawning, self);
     ServedConnection.noteSpawn(parent, this);
-    if (entity == self && Spawns.isFactory(spawning)) {
+    if (entity == self && EntityStarts.isStarting(spawning)) {
       // Its shard has recorded nothing, and Spawns will give it the request's stamp.
       tick = Stamps.NO_PAST;
     } else {

@@ -44,7 +44,7 @@ public final class Folds {
 
   /** The same past in one send, besides a reply that is a future's value. */
   @DontInline
-  static Completion fold(Completion sends, @Nullable ActorState owner) {
+  public static Completion fold(Completion sends, @Nullable ActorState owner) {
     Completion first = sends;
     while (first.also != null && !first.hasPast()) {
       first = first.also;

@@ -1,0 +1,82 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.tasks.Folds;
+import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.recorder.BuiltIn;
+import java.util.HashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard starts an entity for a message. It first runs the application's factory, as a
+ * continuation of that message. The entity's start comes after both.
+ */
+public final class EntityStarts {
+  private EntityStarts() {}
+
+  /** Notes that the running shard will start this entity later, for the message in hand. */
+  public static void putOff(String entityId) {
+    Frame frame = Frames.current().top();
+    TracedActor shard = frame.traced;
+    if (shard != null) {
+      if (shard.wanted == null) {
+        shard.wanted = new HashMap<>();
+      }
+      OwnCarrier request = new OwnCarrier();
+      request.causelineCarry(Stamps.dated(frame.record, frame.tick), frame.tick, null);
+      shard.wanted.putIfAbsent(entityId, request);
+    }
+  }
+
+  /** Whether this is the frame in which a shard looks for an entity, or starts it. */
+  static boolean isStarting(Frame frame) {
+    return frame.traced != null
+        && frame.traced.role == Role.SHARD
+        && frame.relays == Frame.Relays.NOTHING;
+  }
+
+  /** Enters the factory of the entity that the running shard is about to spawn. */
+  public static @Nullable Frame beginFactory(String entityId) {
+    Frame starting = Frames.current().top();
+    if (!isStarting(starting)) {
+      return null;
+    }
+    TracedActor shard = Objects.requireNonNull(starting.traced);
+    Carrier earlier = shard.wanted == null ? null : shard.wanted.remove(entityId);
+    // The shard's own frame, with the message in hand, lies just below.
+    Carrier request = earlier != null ? earlier : starting.stack.below(starting);
+    long record = request.causelineRecord();
+    long tick = request.causelineTick();
+    starting.causelineCarry(record, tick, null);
+    if (Stamps.hasNoPast(record, tick)) {
+      return Frame.beginRoot(Activation.FRAMEWORK_THREAD);
+    }
+    shard.describeAsFrameworks();
+    long turn = starting.stack.newTurn(false);
+    return Continuation.begin(new SetUp(BuiltIn.REQUEST, record, tick, turn, shard, null));
+  }
+
+  /** Leaves the factory, and gives its past to the frame that spawns the entity. */
+  public static void endFactory(Frame factory) {
+    Frame starting = factory.stack.below(factory);
+    Completion past;
+    try {
+      past = factory.pastSoFar();
+    } finally {
+      Continuation.end(factory);
+    }
+    past = past == null || past.also == null ? past : Folds.fold(past, null);
+    if (past != null) {
+      starting.causelineCarry(past.record, past.tick, null);
+    }
+  }
+}
