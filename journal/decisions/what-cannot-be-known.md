@@ -18,3 +18,5 @@ The same holds for a pause that is shorter than the jitter of a ping: a node tha
 Only a later answer tells them apart. [Batches wait for one](times-bounded-from-both-sides.md) from 50 ms on.
 
 [What the clocks cannot tell](what-clocks-cannot-tell.md) has the options that were not built.
+
+[A buffered envelope](../bugs/actors/envelope-opaque.md) (envelope-proxy) has its two runs in its own entry.

@@ -1,17 +1,17 @@
 package testapp;
 
-import org.apache.pekko.actor.typed.Behavior;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.PoisonPill;
 import org.apache.pekko.actor.Props;
 import org.apache.pekko.actor.UntypedAbstractActor;
+import org.apache.pekko.actor.typed.Behavior;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.javadsl.Behaviors;
 import org.apache.pekko.cluster.Cluster;
@@ -76,7 +76,8 @@ public record SpawnsApp(ActorSystem system) {
     play("daemon", this::startDaemon);
     play("factory", it -> inFactory("E", false, () -> system.actorOf(it)));
     play("rememberedFactory", it -> inFactory("F", true, () -> system.actorOf(it)));
-    play("factorysThread", it -> inFactory("G", false, new Thread(() -> system.actorOf(it))::start));
+    play(
+        "factorysThread", it -> inFactory("G", false, new Thread(() -> system.actorOf(it))::start));
     waitInFactory();
   }
 
@@ -113,9 +114,7 @@ public record SpawnsApp(ActorSystem system) {
     var settings = org.apache.pekko.cluster.sharding.typed.ClusterShardingSettings.create(typed);
     EntityTypeKey<Note> type = EntityTypeKey.create(Note.class, name);
     sharding.init(
-        Entity.of(
-                type,
-                entity -> factory.get())
+        Entity.of(type, entity -> factory.get())
             .withSettings(settings.withRememberEntities(remembers)));
     sharding.entityRefFor(type, "a b").tell(Asker.note("wake"));
   }

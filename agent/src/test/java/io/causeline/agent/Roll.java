@@ -1,16 +1,16 @@
 package io.causeline.agent;
 
-import io.causeline.agent.weave.Rebrand;
-import java.nio.file.FileSystems;
-import java.nio.file.FileSystem;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.agent.weave.Rebrand;
 import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.RecordKind;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URLDecoder;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

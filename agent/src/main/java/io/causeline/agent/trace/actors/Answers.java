@@ -87,7 +87,8 @@ public final class Answers {
   }
 
   /**
-   * Such a send becomes a root when it is received. But sharding sends the application's own stop messages, and a killed container's ring must have those.
+   * Such a send becomes a root when it is received. But sharding sends the application's own stop
+   * messages, and a killed container's ring must have those.
    */
   private static void sendWithNoPast(Frame frame, Object message, OwnCarrier out) {
     if (frame.traced != null
@@ -108,8 +109,7 @@ public final class Answers {
   }
 
   private static boolean answers(Frame frame, TracedActor traced, Object message) {
-    if (traced.frameworkRole == FrameworkRole.SILENT
-        || frame.relays == Frame.Relays.NOTHING) {
+    if (traced.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
       return false;
     } else if (message == BuiltIn.TIMER
         && traced.role != Role.BACKOFF

@@ -1,19 +1,12 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.TracedActor.Role;
 import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.wire.Stamp;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

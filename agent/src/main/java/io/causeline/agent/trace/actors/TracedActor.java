@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import java.util.Map;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
@@ -19,6 +18,7 @@ import io.causeline.wire.LossCause;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
