@@ -32,13 +32,21 @@ monitors:
 witness:
   enabled: true
   waitSeconds: 30
+  # A patched container is a gap if its agent has not joined after this long.
+  joinSeconds: 60
+
+# A folder of each machine, such as /var/lib/causeline-spool, where records outlive a deleted pod.
+# It needs the privileged level of pod security, and the agents' secret in the release's namespace too.
+hostSpool: ""
 
 # Each gets a patch that attaches the agent, and the witness watches its namespace.
 applications:
   - name: app
+    # It carries the agent, and the patch replaces it. So name whichever of _JAVA_OPTIONS,
+    # JDK_JAVA_OPTIONS and JAVA_TOOL_OPTIONS neither the workload nor its image sets.
+    variable: _JAVA_OPTIONS
     # container: its name
     # namespace: the release's
-    # variable: _JAVA_OPTIONS       It carries the agent. If you use it, name JDK_JAVA_OPTIONS or JAVA_TOOL_OPTIONS.
     # options: {link-hosts: "*.svc.cluster.local"}
     # sysNice: false                Lets a root container's agent ship at idle priority.
 

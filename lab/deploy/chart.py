@@ -26,9 +26,9 @@ monitors: {memory: 1Gi, args: [--threads=1], javaOptions: "-XX:TieredStopAtLevel
 witness: {waitSeconds: 0}
 applications:
   - {name: desk, container: jvm, namespace: shop, variable: JDK_JAVA_OPTIONS, options: {spool-mb: 8}}
-  - {name: till, namespace: shop, sysNice: true}
-  - {name: tuned, namespace: shop}
-  - {name: fed, namespace: shop}
+  - {name: till, namespace: shop, variable: _JAVA_OPTIONS, sysNice: true}
+  - {name: tuned, namespace: shop, variable: _JAVA_OPTIONS}
+  - {name: fed, namespace: shop, variable: _JAVA_OPTIONS}
 """
 
 
@@ -71,6 +71,7 @@ def check_values() -> None:
     for value, cause in {
         "monitors.cont=5": "cont",
         "monitors.count=41": "count",
+        "applications[4].name=new": "give the application new a variable",
         "applications[0].name=till": "two applications are named till",
         r"applications[0].options.link-hosts=a\,b": "link-hosts",
     }.items():
@@ -232,6 +233,36 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
     expect_soon("killed, it is silent", nodes, {name: "silent"})
     server.end_container("shop", name, container["name"], "state")
     expect_soon("the witness ends it on Kubernetes' word", nodes, {name: "gone"})
+    unheard = till["metadata"]["name"]
+    server.start_container("shop", unheard, "till", ends=True)
+    expect_soon("a patched container that ended unheard is a node", lambda: unheard in nodes(), True)
+
+
+def check_host_spool(places: dict[str, str]) -> None:
+    """A JVM that reaches no monitor is killed, and its pod is deleted."""
+    server.kubectl("label", "namespace", "watch", "pod-security.kubernetes.io/enforce-")
+    secret = "create secret generic causeline-agent -n watch".split()
+    server.kubectl(*secret, f"--from-file={run.keys / 'agent'}")
+    for line in helm("upgrade", "--set", "hostSpool=/var/lib/spool").stdout.splitlines():
+        if "deployment/desk" in line:
+            server.execute("sh", "-c", line)
+
+    def patched() -> list[Json]:
+        return [pod for pod in pods("desk", "shop") if "/var/lib/spool" in json.dumps(pod)]
+
+    expect_soon("the patch mounts the machine's folder", lambda: len(patched()), 1)
+    expect_soon("each machine has a finder", lambda: len(pods("causeline-spool")), 9)
+    (pod,) = patched()
+    execute(*kubelet.command(server, pod, pod["spec"]["initContainers"][0], places).words)
+    nowhere = {it: "127.0.0.1:" + str(run.port(9)) for it in places if it.endswith(":7400")}
+    environment = kubelet.command(server, pod, pod["spec"]["containers"][0], places | nowhere)[1]
+    words = ["env", *map("=".join, environment.items()), *desk_command(run)]
+    run.programs.append(Program("cut-off", words, run.work / "cut-off.log"))
+    run.programs[-1].wait_for("ready")
+    run.programs[-1].signal(signal.SIGKILL)
+    start(pods("causeline-spool")[0], places)
+    name = pod["metadata"]["name"]
+    expect_soon("the machine's finder tells of its run", lambda: name in nodes(), True)
 
 
 def check_upgrade_and_removal() -> None:
@@ -255,5 +286,7 @@ with Cluster(5, "") as run:
     install()
     check_places()
     check_rights()
-    check_agent_and_witness(start_monitors())
+    addresses = start_monitors()
+    check_agent_and_witness(addresses)
+    check_host_spool(addresses)
     check_upgrade_and_removal()

@@ -26,6 +26,8 @@ def mount(server: ApiServer, pod: Json, name: str) -> str:
     """A folder for the volume, with its secret's files."""
     (volume,) = [it for it in pod["spec"]["volumes"] if it["name"] == name]
     folder = server.run.work / pod["metadata"]["name"] / name
+    if "hostPath" in volume:
+        folder = server.run.work / ("machine" + volume["hostPath"]["path"])
     folder.mkdir(parents=True, exist_ok=True)
     if "secret" in volume and not any(folder.iterdir()):
         path = f"namespaces/{pod['metadata']['namespace']}/secrets/{volume['secret']['secretName']}"

@@ -1,11 +1,12 @@
 {{/* Attaches the agent to a workload, with no new image. It takes `chart` and one `application`. */}}
 {{- define "causeline.agentPatch" -}}
 {{- $container := .application.container | default .application.name }}
+{{- $hostSpool := .chart.Values.hostSpool }}
 {{- $options := list
   (print "monitors=" (include "causeline.cluster" .chart | replace "," "+"))
   "name=$(CAUSELINE_POD)"
   "credentials=/causeline-credentials"
-  "spool=/causeline/spool"
+  (print "spool=" (ternary "/causeline/spool" "/causeline-spool" (empty $hostSpool)))
   (print "container=$(CAUSELINE_POD_UID)/" $container) }}
 {{- range $name, $value := .application.options }}
 {{- $options = append $options (printf "%s=%v" $name $value) }}
@@ -37,34 +38,39 @@ spec:
             - name: CAUSELINE_POD_UID
               valueFrom:
                 fieldRef: {fieldPath: metadata.uid}
-            - name: {{ include "causeline.agentVariable" .application | quote }}
+            # By this the witness knows that an agent should join from here.
+            - {name: CAUSELINE_WATCHED_BY, value: {{ include "causeline.fullName" .chart | quote }}}
+            - name: {{ .application.variable | quote }}
               value: {{ print "-javaagent:/causeline/causeline-agent.jar=" (join "," $options) | quote }}
           volumeMounts:
             - {name: causeline, mountPath: /causeline}
             - {name: causeline-credentials, mountPath: /causeline-credentials, readOnly: true}
+            {{- if $hostSpool }}
+            - {name: causeline-spool, mountPath: /causeline-spool}
+            {{- end }}
       volumes:
+        {{- if $hostSpool }}
+        - {name: causeline-spool, hostPath: {path: {{ quote $hostSpool }}, type: DirectoryOrCreate}}
+        {{- end }}
         - {name: causeline, emptyDir: {}}
         - name: causeline-credentials
           # Without the secret the application runs unwatched, and the agent says so and waits for it.
           secret: {secretName: {{ quote .chart.Values.secrets.agent }}, optional: true}
 {{- end }}
 
-{{/* The variable that carries the agent. The JVM reads it as well as the two usual ones. */}}
-{{- define "causeline.agentVariable" }}{{ .variable | default "_JAVA_OPTIONS" }}{{ end }}
-
 {{/*
 A patch replaces a variable or a list of capabilities whole. So these give templates for
 `kubectl get`, which reads the workload first. Each takes one application.
 */}}
 {{- define "causeline.refuseOwnVariable" -}}
-{{- $variable := include "causeline.agentVariable" . -}}
+{{- $variable := .variable -}}
 {{- $ours := "-javaagent:/causeline/causeline-agent.jar=" -}}
 {{ printf `{{range .spec.template.spec.containers}}{{if eq .name %q}}{{range .env}}{{if and (eq .name %q) (ne (printf "%%.%dv" .value) %q)}}The container sets %s itself. Name another variable in the values.{{end}}{{end}}{{end}}{{end}}` (.container | default .name) $variable (len $ours) $ours $variable }}
 {{- end }}
 
 {{/* For what the next one lists. */}}
 {{- define "causeline.refuseVariableFrom" -}}
-{{ printf `{{define "one"}}{{range $key, $_ := .data}}{{if eq $key %[1]q}}An envFrom sets %[1]s. Name another variable in the values.{{end}}{{end}}{{end}}{{template "one" .}}{{range .items}}{{template "one" .}}{{end}}` (include "causeline.agentVariable" .) }}
+{{ printf `{{define "one"}}{{range $key, $_ := .data}}{{if eq $key %[1]q}}An envFrom sets %[1]s. Name another variable in the values.{{end}}{{end}}{{end}}{{template "one" .}}{{range .items}}{{template "one" .}}{{end}}` .variable }}
 {{- end }}
 
 {{- define "causeline.listEnvFrom" -}}

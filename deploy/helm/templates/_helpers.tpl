@@ -18,3 +18,5 @@
 {{- define "causeline.restricted" -}}
 {runAsNonRoot: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}, seccompProfile: {type: RuntimeDefault}}
 {{- end }}
+
+{{- define "causeline.fullName" }}{{ .Release.Namespace }}/{{ .Release.Name }}{{ end }}

@@ -67,6 +67,8 @@ spec:
             - --account=/var/run/secrets/kubernetes.io/serviceaccount
             - --namespace={{ join "," $namespaces }}
             - --wait-seconds={{ int .Values.witness.waitSeconds }}
+            - --join-seconds={{ int .Values.witness.joinSeconds }}
+            - --watched-by={{ include "causeline.fullName" . }}
             - --credentials=/credentials
           securityContext: {{ include "causeline.restricted" . }}
           envFrom:

@@ -112,7 +112,7 @@ def unrelated_killed(trial: Trial) -> None:
 
 def start_bystander(trial: Trial) -> subprocess.Popen[bytes]:
     cluster = trial.cluster
-    flag = cluster.run("agent-flag", "--name", bystander.NAME)
+    flag = cluster.agent_flag(bystander.NAME)
     process = cluster.spawn("bystander.log", bystander.command(flag))
     wait_until(
         lambda: any(node["name"] == bystander.NAME for node in cluster.status().get("nodes", [])),

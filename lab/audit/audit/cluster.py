@@ -59,6 +59,10 @@ class Cluster:
             raise AssertionError(f"causeline {' '.join(words)} failed: see commands.log")
         return (self.folder / "commands.log").read_text().rstrip().rpartition("\n")[2]
 
+    def agent_flag(self, name: str) -> str:
+        """It has no spool folder, which would outlive the run."""
+        return self.run("agent-flag", "--name", name).replace(",spool=auto", "")
+
     def pin(self, process: subprocess.Popen[bytes], cores: list[int]) -> None:
         command = ["taskset", "-a", "-p", "-c", ",".join(map(str, cores)), str(process.pid)]
         self.spawn("commands.log", command).wait()

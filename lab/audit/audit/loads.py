@@ -91,7 +91,7 @@ def odd_values(trial: Trial) -> None:
     rules = cluster.folder / "odd.rules"
     rules.write_text(RULE)
     cluster.run("rules", "apply", str(rules))
-    flag = cluster.run("agent-flag", "--name", bystander.NAME)
+    flag = cluster.agent_flag(bystander.NAME)
     cluster.spawn("bystander.log", bystander.command(flag, "odd")).wait(timeout=60)
     wait_until(lambda: cluster.status().get("reports") == len(VALUES), "each value has a report")
     cluster.run("rules", "apply", str(REFERENCE_RULES))

@@ -52,20 +52,17 @@ NOWHERE = {
 
 with Workspace() as run:
     os.environ["KUBECONFIG"] = str(run.file("kubeconfig", json.dumps(NOWHERE)))
-    values = {
-        "image": {"repository": "causeline"},
-        "applications": [{"name": "app", "sysNice": not CONTROL}],
-    }
-    chart = execute(
-        "helm",
-        "template",
-        "causeline",
-        "deploy/helm",
-        "-s",
-        "templates/agent.yaml",
-        "-f",
-        run.file("values.json", json.dumps(values)),
-    )
+
+    def rendered(**more):
+        application = {"name": "app", "sysNice": not CONTROL, **more}
+        values = {"image": {"repository": "causeline"}, "applications": [application]}
+        words = "helm template causeline deploy/helm -s templates/agent.yaml -f".split()
+        return execute(*words, run.file("values.json", json.dumps(values)), check=False)
+
+    chart = rendered()
+    if chart.returncode:  # It asks for a choice, and the operator knows the image.
+        offered = re.findall(r"\w+_OPTIONS", chart.stderr) or give_up(chart.stderr)
+        chart = rendered(variable=next(it for it in offered if it != OWN["name"]))
 
     def patched(file, *patch):
         return json.loads(

@@ -56,7 +56,7 @@ class ApiServer:
 
     def start_controllers(self) -> None:
         """From now on, workloads get pods, and pods get disks and machines."""
-        controllers = "--controllers=statefulset,deployment,job,replicaset,persistentvolume-binder"
+        controllers = "--controllers=statefulset,daemonset,deployment,job,replicaset,persistentvolume-binder"
         options = [f"--kubeconfig={self.config}", "--secure-port=0", "--leader-elect=false"]
         for words in (["kube-controller-manager", controllers], ["kube-scheduler"]):
             self.run.processes.append(launch(words + options, self.run.work / f"{words[0]}.log"))
@@ -88,6 +88,17 @@ class ApiServer:
     def kubectl(self, *words: object) -> str:
         return self.execute("kubectl", *words).stdout
 
+    def start_container(
+        self, namespace: str, pod: str, container: str, ends: bool = False, ahead: float = 0
+    ) -> None:
+        """Says what a kubelet would whose clock is so many seconds ahead."""
+        now = time.strftime("%FT%TZ", time.gmtime(time.time() + ahead))
+        ended = {"terminated": {"exitCode": 1, "startedAt": now, "finishedAt": now}}
+        state = ended if ends else {"running": {"startedAt": now}}
+        status = {"name": container, "image": "app", "state": state}
+        path = f"namespaces/{namespace}/pods/{pod}/status"
+        self.call("PATCH", path, {"status": {"containerStatuses": [status]}})
+
     def end_container(self, namespace: str, pod: str, container: str, state: str) -> None:
         """Says what a kubelet would. Its times are rounded down to the second."""
         ended = {"exitCode": 137, "finishedAt": time.strftime("%FT%TZ", time.gmtime())}
@@ -99,6 +110,23 @@ class ApiServer:
         }
         path = f"namespaces/{namespace}/pods/{pod}/status"
         self.call("PATCH", path, {"status": {"containerStatuses": [status]}})
+
+    def watched_pod(self, name: str) -> str:
+        """Makes a pod whose container `app` has the chart's mark. Returns the agent's option."""
+        mark = {"name": "CAUSELINE_WATCHED_BY", "value": "default/causeline"}
+        spec = {"containers": [{"name": "app", "image": "app", "env": [mark]}]}
+        pod = self.call("POST", "namespaces/default/pods", {"metadata": {"name": name}, "spec": spec})
+        return f",container={pod['metadata']['uid']}/app"
+
+    def start_witness(self, monitors: str, join_seconds: int) -> None:
+        """With the rights that the chart gives it."""
+        self.execute("helm", "install", "causeline", "deploy/helm")
+        words = f"./causeline witness --kubernetes={self.url} --namespace=default --wait-seconds=1"
+        options = ["--join-seconds", join_seconds, "--account", self.account("causeline-witness")]
+        log = self.run.work / "witness.log"
+        self.run.processes.append(launch([*words.split(), *options, "--cluster", monitors], log))
+        if not wait_for(lambda: "Watching" in log.read_text(), 60):
+            give_up(log.read_text())
 
     def account(self, name: str, namespace: str = "default") -> Path:
         """The folder that a pod of this service account would have."""

@@ -41,31 +41,34 @@ def break_rule_and_die(app: App) -> float:
 
 def is_missed(broken_at: float) -> bool:
     cut_agents_off(False)
-    rig.steps("successor")
+    rig.steps("successor") if CONTROL or case is wrongly_gone else with_the_usual_flag("successor")
     rig.require_checked(time.time() + 15)
     gaps = rig.listed("gaps")
     flagged = any(covers_time(it, broken_at, 1) and covers_node(it, "shop") for it in gaps)
     return not flagged and KEY not in rig.reported()
 
 
-def without_spool() -> App:
-    app = App("shop", [*rig.java("shop", ""), "Steps"], rig.work / "shop.out")
+def with_the_usual_flag(name: str) -> App:
+    """It names no spool folder itself."""
+    flag = rig.administer("agent-flag", "--name", name).stdout.strip()
+    words = [flag if "-javaagent:" in str(it) else it for it in rig.java(name, "")]
+    app = App(name, [*words, "Steps"], rig.work / f"{name}.out")
     rig.programs.append(app)
     app.wait_for("UP")
     return app
 
 
 def never_joined() -> bool:
-    """A JVM with no spool folder never reaches a monitor. The control has one."""
+    """A JVM with the usual flag never reaches a monitor. The control names a spool folder."""
     cut_agents_off(True)
-    app = rig.steps("shop") if CONTROL else without_spool()
+    app = rig.steps("shop") if CONTROL else with_the_usual_flag("shop")
     time.sleep(8)
     return is_missed(break_rule_and_die(app))
 
 
 def killed_container() -> bool:
-    """A container with no spool folder is cut off, and killed. The control has one."""
-    app = rig.steps("shop") if CONTROL else without_spool()
+    """A container with the usual flag is cut off, and killed. The control names a folder."""
+    app = rig.steps("shop") if CONTROL else with_the_usual_flag("shop")
     time.sleep(5)
     rig.require_report(app, 1)
     cut_agents_off(True)
@@ -161,6 +164,8 @@ case = globals()[sys.argv[1].replace("-", "_")]
 own_namespaces()
 own_loopback()
 with StepsRig(1) as rig:
+    sh("mount -t tmpfs -o size=256m tmpfs /var/tmp")
+    rig.spool.mkdir(exist_ok=True)
     rig.begin(PAID)
     shown = case()
 print("The loss is there" if shown else "Nothing was lost")

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.wire.ContainerRun;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.StoredFindings;
@@ -376,6 +377,10 @@ public final class ApiClient {
 
   public void noteEnd(int id, Origin.SeenEnd end) {
     write("/api/v1/nodes/end-seen", new Requests.EndSeen(id, end));
+  }
+
+  public void expectNode(String name, ContainerRun run, Duration ago) {
+    write("/api/v1/nodes/expected", new Requests.Expected(name, run, ago.toMillis()));
   }
 
   public void runGone(int id) {

@@ -31,6 +31,7 @@ final class Guard implements Handler {
           "GET /api/v1/ready",
           "GET /api/v1/status",
           "GET /api/v1/basis",
+          "POST /api/v1/nodes/expected",
           "POST /api/v1/nodes/end-seen",
           "POST /api/v1/nodes/ended");
   private static final String TRUSTED = "causeline.trusted";
@@ -80,7 +81,7 @@ final class Guard implements Handler {
     }
     if (role == Access.WITNESS) {
       if (!OF_A_WITNESS.contains(http.req().getMethod() + " " + http.path())) {
-        throw Refusal.forbidden("a witness's credential can only read the status and end nodes");
+        throw Refusal.forbidden("a witness's credential can only read the status, and announce and end nodes");
       }
     } else if (changes && role != Access.ADMIN && !isFounding(role, http)) {
       throw Refusal.forbidden(

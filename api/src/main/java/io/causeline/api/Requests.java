@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import java.util.List;
 
@@ -36,6 +37,8 @@ final class Requests {
   record Run(int id) {}
 
   record EndSeen(int id, Origin.SeenEnd end) {}
+
+  record Expected(String name, ContainerRun run, long agoMillis) {}
 
   record Replace(String name, String with) {}
 

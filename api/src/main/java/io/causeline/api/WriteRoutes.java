@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import java.util.concurrent.TimeUnit;
+import io.causeline.wire.Origin;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
@@ -71,6 +73,7 @@ final class WriteRoutes {
         "nodes/end-seen",
         Requests.EndSeen.class,
         (it, to) -> to.noteEnd(it.id(), it.end()));
+    change(routes, "nodes/expected", Requests.Expected.class, WriteRoutes::expect);
     change(routes, "nodes/ended", Requests.Run.class, (it, to) -> backend.runGone(it.id(), to));
     change(
         routes, "monitors/add", Requests.Named.class, (it, to) -> to.addMonitor(member(it.name())));
@@ -92,6 +95,16 @@ final class WriteRoutes {
           long outage = numbers(http, "outage", Set.of(1))[0];
           answer(http, ledger.recoverWithout(body(http, Requests.Recover.class).lost(), outage));
         });
+  }
+
+  private static CompletableFuture<?> expect(Requests.Expected node, Changes to) {
+    if (!node.name().matches("[\\w.-]{1,253}")
+        || Origin.parse(node.run().origin().text()) == null
+        || node.run().endMillis() <= node.run().startMillis()
+        || node.agoMillis() < 0) {
+      throw Refusal.badInput("that is no pod's name, or no run of a container");
+    }
+    return to.expectNode(node.name(), node.run(), TimeUnit.MILLISECONDS.toMicros(node.agoMillis()));
   }
 
   private CompletableFuture<?> setSwitch(Requests.SetSwitch request, Changes to) {

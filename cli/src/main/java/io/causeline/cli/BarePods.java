@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Cuts pods down to what {@link KubernetesEnds} reads. A whole one takes about 50 kB of heap. */
+/** Cuts pods down to what a witness reads. A whole one takes about 50 kB of heap. */
 final class BarePods {
   private static final long PAGE = 500;
 
@@ -39,6 +39,7 @@ final class BarePods {
     if (pod.getSpec() != null) {
       PodSpec bare = new PodSpec();
       bare.setRestartPolicy(pod.getSpec().getRestartPolicy());
+      bare.setNodeName(pod.getSpec().getNodeName());
       bare.setInitContainers(bare(pod.getSpec().getInitContainers()));
       bare.setContainers(bare(pod.getSpec().getContainers()));
       pod.setSpec(bare);
@@ -52,6 +53,10 @@ final class BarePods {
             it ->
                 new ContainerBuilder()
                     .withName(it.getName())
+                    .withEnv(
+                        it.getEnv().stream()
+                            .filter(variable -> variable.getName().equals(KubernetesStarts.MARK))
+                            .toList())
                     .withRestartPolicy(it.getRestartPolicy())
                     .withRestartPolicyRules(it.getRestartPolicyRules())
                     .build())

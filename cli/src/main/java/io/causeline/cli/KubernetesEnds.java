@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import io.fabric8.kubernetes.api.model.Container;
+import java.util.List;
 import io.causeline.wire.Origin;
 import io.causeline.wire.Origin.SeenEnd;
 import io.fabric8.kubernetes.api.model.ContainerState;
@@ -81,14 +83,7 @@ final class KubernetesEnds {
   }
 
   synchronized void note(Pod pod, boolean deleted) {
-    if (pod.getStatus() == null) {
-      return;
-    }
-    for (ContainerStatus status :
-        Stream.concat(
-                pod.getStatus().getInitContainerStatuses().stream(),
-                pod.getStatus().getContainerStatuses().stream())
-            .toList()) {
+    for (ContainerStatus status : statusesOf(pod)) {
       String container = pod.getMetadata().getUid() + "/" + status.getName();
       Stream.of(status.getState(), status.getLastState())
           .filter(Objects::nonNull)
@@ -102,6 +97,25 @@ final class KubernetesEnds {
         noteNextStart(container, status.getState(), restartPolicy(pod, status.getName()));
       }
     }
+  }
+
+  static List<ContainerStatus> statusesOf(Pod pod) {
+    return pod.getStatus() == null
+        ? List.of()
+        : Stream.concat(
+                pod.getStatus().getInitContainerStatuses().stream(),
+                pod.getStatus().getContainerStatuses().stream())
+            .toList();
+  }
+
+  static Stream<Container> containersOf(Pod pod) {
+    PodSpec spec = Objects.requireNonNullElseGet(pod.getSpec(), PodSpec::new);
+    return Stream.concat(spec.getInitContainers().stream(), spec.getContainers().stream());
+  }
+
+  /** Null unless that machine is known to run. */
+  synchronized @Nullable String bootOf(@Nullable String machine) {
+    return runningBoots.get(machine);
   }
 
   private void noteNextStart(String container, ContainerState state, String policy) {
@@ -135,14 +149,14 @@ final class KubernetesEnds {
   /** A container's own comes first. One with rules may be restarted whatever its policy. */
   private static String restartPolicy(Pod pod, String name) {
     PodSpec spec = Objects.requireNonNullElseGet(pod.getSpec(), PodSpec::new);
-    return Stream.concat(spec.getInitContainers().stream(), spec.getContainers().stream())
+    return containersOf(pod)
         .filter(container -> container.getName().equals(name))
         .findFirst()
         .map(it -> it.getRestartPolicyRules().isEmpty() ? it.getRestartPolicy() : "Always")
         .orElse(Objects.requireNonNullElse(spec.getRestartPolicy(), "Always"));
   }
 
-  private static boolean wasSeen(@Nullable ContainerStateTerminated end) {
+  static boolean wasSeen(@Nullable ContainerStateTerminated end) {
     return end != null && end.getFinishedAt() != null && !GUESSED.equals(end.getReason());
   }
 

@@ -47,7 +47,7 @@ final class KubernetesWatch implements AutoCloseable {
     }
   }
 
-  void start(List<String> namespaces, KubernetesEnds ends) {
+  void start(List<String> namespaces, KubernetesEnds ends, KubernetesStarts starts) {
     watches.add(
         new ResumedWatch<Node>(
             () -> client().nodes().list(),
@@ -58,7 +58,10 @@ final class KubernetesWatch implements AutoCloseable {
           new ResumedWatch<Pod>(
               () -> BarePods.list(client().pods().inNamespace(namespace)::list),
               (options, watcher) -> client().pods().inNamespace(namespace).watch(options, watcher),
-              (before, pod, deleted) -> ends.note(BarePods.strip(pod), deleted)));
+              (before, pod, deleted) -> {
+                ends.note(BarePods.strip(pod), deleted);
+                starts.note(pod);
+              }));
     }
     keepUp();
   }

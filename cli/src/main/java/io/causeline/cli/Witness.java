@@ -55,7 +55,8 @@ final class Witness {
     Map<Integer, Origin.SeenEnd> news = new HashMap<>();
     for (Status.Node node : nodes) {
       Origin origin = node.origin() == null ? null : Origin.parse(node.origin());
-      if (origin != null && ends.endOf(origin) != origin.seenEnd()) {
+      boolean hasEnded = node.state().equals("exited") || node.state().equals("gone");
+      if (origin != null && !hasEnded && ends.endOf(origin) != origin.seenEnd()) {
         news.put(node.id(), ends.endOf(origin));
       }
     }

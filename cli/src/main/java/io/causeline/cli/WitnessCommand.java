@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import java.time.InstantSource;
+import java.time.Instant;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
@@ -19,8 +21,9 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     showDefaultValues = true,
     description =
-        "Declare a silent node gone once Kubernetes shows that its container or machine has ended."
-            + " It runs until it is stopped.")
+        "Tell the monitors of containers whose agents do not join, and declare a silent node gone"
+            + " once Kubernetes shows that its container or machine has ended. It runs until it is"
+            + " stopped.")
 final class WitnessCommand implements Callable<Integer> {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
 
@@ -54,6 +57,18 @@ final class WitnessCommand implements Callable<Integer> {
       description = "How long a container's successor gets to ship its last records.")
   int waitSeconds = 30;
 
+  @Option(
+      names = "--join-seconds",
+      paramLabel = "N",
+      description = "How long a container may run before its agent joins, with no gap.")
+  int joinSeconds = 60;
+
+  @Option(
+      names = "--watched-by",
+      paramLabel = "NAME",
+      description = "Expect agents only where $" + KubernetesStarts.MARK + " is this. Default: wherever it is set.")
+  @Nullable String watchedBy;
+
   private @Nullable ApiClient monitors;
 
   /** It leaves out the time within calls, in which the monitors may have been paused. */
@@ -61,19 +76,22 @@ final class WitnessCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (waitSeconds < 0 || !"https".equals(server.getScheme())) {
-      throw Refusal.badInput("--kubernetes must be an https URL, and --wait-seconds at least 0");
+    if (Math.min(waitSeconds, joinSeconds) < 0 || !"https".equals(server.getScheme())) {
+      throw Refusal.badInput("--kubernetes must be an https URL, and seconds at least 0");
     }
     monitors = cluster.client();
     var ends = new KubernetesEnds();
     var witness = new Witness(ends, Duration.ofSeconds(waitSeconds));
+    var starts =
+        new KubernetesStarts(
+            watchedBy, Duration.ofSeconds(joinSeconds), InstantSource.system(), ends::bootOf);
     try (var watch = new KubernetesWatch(server, account)) {
-      watch.start(namespaces, ends);
+      watch.start(namespaces, ends, starts);
       Out.line("Watching " + server);
       while (true) {
         // Whatever fails is tried again by the next look. Ends that are known need no API server.
         try {
-          declareEnded(witness);
+          testify(witness, starts);
         } catch (Refusal | IOException failure) {
           warn(failure);
         }
@@ -88,9 +106,10 @@ final class WitnessCommand implements Callable<Integer> {
   }
 
   /** A client that fails is dropped, since the credentials may have been renewed. */
-  void declareEnded(Witness witness) throws IOException {
+  void testify(Witness witness, KubernetesStarts starts) throws IOException {
     if (monitors == null) {
       witness.noteOutage();
+      starts.noteOutage();
     }
     ApiClient client = monitors != null ? monitors : cluster.client();
     monitors = null;
@@ -103,6 +122,11 @@ final class WitnessCommand implements Callable<Integer> {
     for (Status.Node node : witness.due(status.nodes(), waitedNanos)) {
       client.runGone(node.id());
       Out.line("Node " + node.name() + " (" + node.id() + ") is gone");
+    }
+    for (KubernetesStarts.Unjoined it : starts.due(status.nodes(), waitedNanos)) {
+      client.expectNode(it.pod(), it.run(), Duration.between(it.since(), Instant.now()).abs());
+      starts.forget(it.run().origin());
+      Out.line("No agent is known in the container " + it.run().container() + " of " + it.pod());
     }
     monitors = client;
   }

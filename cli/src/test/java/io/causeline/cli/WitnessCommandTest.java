@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import java.time.InstantSource;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.api.Refusal;
@@ -20,6 +21,7 @@ class WitnessCommandTest {
   void afterARefusalItReadsItsCredentialsAgain(@TempDir Path root) throws IOException {
     Authority.issueMissing(root, List.of());
     var witness = new Witness(new KubernetesEnds(), Duration.ZERO);
+    var starts = new KubernetesStarts(null, Duration.ZERO, InstantSource.system(), any -> null);
     var command = new WitnessCommand();
     command.cluster = new ClusterOptions();
     command.cluster.credentials = root.resolve("witness");
@@ -27,11 +29,11 @@ class WitnessCommandTest {
       deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       int firstPort = deaf.getLocalPort() + 1 - new MonitorAddress("127.0.0.1", 1).httpPort();
       command.cluster.addresses = List.of(new MonitorAddress("127.0.0.1", firstPort));
-      assertThatThrownBy(() -> command.declareEnded(witness)).isInstanceOf(Refusal.class);
+      assertThatThrownBy(() -> command.testify(witness, starts)).isInstanceOf(Refusal.class);
 
       Files.writeString(root.resolve("witness/cert.pem"), "");
 
-      assertThatThrownBy(() -> command.declareEnded(witness))
+      assertThatThrownBy(() -> command.testify(witness, starts))
           .hasMessageContaining("holds no certificate");
     }
   }

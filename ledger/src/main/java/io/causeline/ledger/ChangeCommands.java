@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.ContainerRun;
 import io.causeline.ledger.store.Codec;
 import io.causeline.ledger.store.Command;
 import io.causeline.report.NodeState;
@@ -62,6 +63,11 @@ abstract class ChangeCommands implements Changes {
   @Override
   public CompletableFuture<Void> noteEnd(int node, Origin.SeenEnd end) {
     return make("end of " + node, new Command.NoteEnd(node, end));
+  }
+
+  @Override
+  public CompletableFuture<Void> expectNode(String name, ContainerRun run, long agoMicros) {
+    return make("run of " + run.origin().text(), new Command.ExpectNode(name, run, agoMicros));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.ContainerRun;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Origin;
 import java.util.List;
@@ -46,6 +47,12 @@ public interface Changes {
 
   /** Keeps in a node's origin what a witness has seen. It does nothing to one that has none. */
   CompletableFuture<Void> noteEnd(int node, Origin.SeenEnd end);
+
+  /**
+   * Unless an agent has joined from this container, a silent node of this name stands in for its
+   * JVM, which may have run for so long. That node ends when an agent does join from there.
+   */
+  CompletableFuture<Void> expectNode(String name, ContainerRun run, long agoMicros);
 
   /** Says that the roster lacks no running JVM, which a recovery leaves in doubt. */
   CompletableFuture<Void> declareAllBack();

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.fields.AllowedMethods;
+import java.time.Duration;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.shipper.link.MonitorList;
 import io.causeline.recorder.shipper.spool.Spool;
@@ -38,6 +39,9 @@ public record RecorderConfig(
     long clockSkewMicros,
     @Nullable String container) {
 
+  /** Time to give up two monitors that do not answer, and hand the last records to a third. */
+  public static final Duration EXIT_WAIT = Duration.ofSeconds(4);
+
   private static final int NAME_MAX = 200;
   private static final long ROOMY_HEAP_BYTES = 240L << 20;
   private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
@@ -49,6 +53,7 @@ public record RecorderConfig(
           "hash-key",
           "spool",
           "spool-mb",
+          "exit-wait",
           "link-hosts",
           "methods",
           "container");
@@ -86,6 +91,7 @@ public record RecorderConfig(
     Map<String, String> given = given(options);
     var unused = LinkHosts.parse(given.get("link-hosts"));
     var unusedMethods = AllowedMethods.parse(given.get("methods"));
+    var alsoUnused = exitWait(options);
     String monitors = given.getOrDefault("monitors", "");
     String name = given.get("name");
     RecorderConfig defaults =
@@ -99,12 +105,23 @@ public record RecorderConfig(
             defaults.monitors,
             null,
             path(given.get("hash-key")),
-            path(given.get("spool")),
+            DefaultSpool.WORD.equals(given.get("spool"))
+                ? DefaultSpool.in(DefaultSpool.PARENT, defaults.monitors)
+                : path(given.get("spool")),
             defaults.ringRecords,
             megabytes == null ? defaults.spoolBytes : Integer.parseInt(megabytes) << 20,
             0,
             given.get("container"))
         .withCredentials(path(given.get("credentials")));
+  }
+
+  /** How long an exit waits for the monitors to take the last records. */
+  public static Duration exitWait(String options) {
+    String seconds = given(options).get("exit-wait");
+    require(
+        seconds == null || seconds.matches("([0-9]|1[0-5])(\\.[0-9]{1,3})?"),
+        "exit-wait must be from 0 to 15 seconds");
+    return seconds == null ? EXIT_WAIT : Duration.parse("PT" + seconds + "S");
   }
 
   public static Map<String, String> given(String options) {

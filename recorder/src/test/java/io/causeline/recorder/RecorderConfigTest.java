@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -11,6 +12,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecorderConfigTest {
+  @Test
+  void anExitWaitsForAsLongAsItIsTold() {
+    assertThat(RecorderConfig.exitWait("monitors=a:1")).hasSeconds(4);
+    assertThat(RecorderConfig.exitWait("exit-wait=0.25")).hasMillis(250);
+    assertThatThrownBy(() -> RecorderConfig.parse("monitors=a:1,exit-wait=4s"))
+        .hasMessageContaining("0 to 15 seconds");
+  }
+
   @Test
   @EnabledOnOs(OS.LINUX)
   void theDefaultNameTellsMachinesApart() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param since if silent, the watermark at which it fell silent; if gone, a time by which it had
  *     certainly stopped; if exited, its last watermark
  * @param begunAt its events may have gone unrecorded from this time until it joined
- * @param origin where its agent says that it runs, for a witness. It is dropped at the node's end
+ * @param origin where its agent says that it runs, for a witness.
  */
 public record NodeState(
     int id,

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.wire.ContainerRun;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -59,6 +60,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Change.class),
   @JsonSubTypes.Type(Command.DeclareGone.class),
   @JsonSubTypes.Type(Command.NoteEnd.class),
+  @JsonSubTypes.Type(Command.ExpectNode.class),
   @JsonSubTypes.Type(Command.PeerGone.class),
   @JsonSubTypes.Type(Command.NotePeers.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
@@ -107,6 +109,9 @@ public sealed interface Command {
       requireNonNull(end);
     }
   }
+
+  /** As {@link Changes#expectNode}. */
+  record ExpectNode(String name, ContainerRun run, long agoMicros) implements Command {}
 
   record NotePeers(PeerNews news) implements Command {}
 

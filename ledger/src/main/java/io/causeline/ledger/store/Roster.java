@@ -56,9 +56,8 @@ public final class Roster {
     }
     NodeState old = node.state();
     if (old.status() != Status.EXITED && old.status() != Status.GONE) {
-      String origin = status == Status.EXITED || status == Status.GONE ? null : old.origin();
       NodeState next =
-          new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt(), origin);
+          new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt(), old.origin());
       store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
       follower.changed(old, next, writing);
     }
@@ -111,6 +110,14 @@ public final class Roster {
       }
     }
     return common;
+  }
+
+  /** In the order of their ids. */
+  List<NodeState> withRunsLike(String start) {
+    return byId.values().stream()
+        .filter(node -> node.run().startsWith(start))
+        .map(StoredNode::state)
+        .toList();
   }
 
   @Nullable NodeState get(int id) {

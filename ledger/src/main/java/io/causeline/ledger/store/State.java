@@ -184,7 +184,10 @@ public final class State {
         rules = rules.hashingWith(node.keyPrint());
         writing.put(Layout.RULES, rules);
       }
+      StandIns.makeWayFor(node, this, writing);
       return roster.register(node, head, writing);
+    } else if (command instanceof Command.ExpectNode wish) {
+      StandIns.expect(wish, this, writing);
     } else if (command instanceof Command.SetNodeStatus change) {
       // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
       long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();

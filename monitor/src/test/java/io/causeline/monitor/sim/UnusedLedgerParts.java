@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.wire.ContainerRun;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
@@ -126,6 +127,11 @@ abstract class UnusedLedgerParts implements Ledger {
   @Override
   public CompletableFuture<Void> noteWallClocks(long aheadMillis) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> expectNode(String name, ContainerRun run, long agoMicros) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -42,13 +42,11 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private static final long SEGMENT_WAIT = SECONDS.toNanos(3);
   private static final int FAILED_STARTS_MAX = 3;
 
-  /** Time to give up two monitors that do not answer, and hand the last records to a third. */
-  static final Duration EXIT_WAIT = Duration.ofSeconds(4);
-
   private final String options;
   private final String classPath;
   private final RecorderConfig config;
   private final @Nullable String badOption;
+  private final Duration exitWait;
   private final RecordWriter recordWriter = new RecordWriter();
   private final Sightings sightings = new Sightings();
   private final CountDownLatch segmentMade = new CountDownLatch(1);
@@ -74,6 +72,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     this.classPath = classPath;
     this.config = config;
     this.badOption = badOption;
+    exitWait = badOption == null ? RecorderConfig.exitWait(options) : RecorderConfig.EXIT_WAIT;
     recordWriter.sightings = sightings;
     if (badOption == null) {
       recordWriter.methods = AllowedMethods.parse(RecorderConfig.given(options).get("methods"));
@@ -265,7 +264,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
         Application.await(closed, System.nanoTime() + PAUSE_MAX);
         Thread.interrupted();
       }
-      sender.close(EXIT_WAIT);
+      sender.close(exitWait);
     }
   }
 
@@ -291,7 +290,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     if (present == null) {
       return;
     }
-    long deadline = System.nanoTime() + EXIT_WAIT.toNanos();
+    long deadline = System.nanoTime() + exitWait.toNanos();
     recordWriter.exit.begin();
     present.stop();
     closed.countDown();

@@ -1,5 +1,6 @@
 package io.causeline.recorder.launch;
 
+import io.causeline.recorder.RecorderConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.ActorState;
@@ -251,7 +252,7 @@ class ShipperTest {
     long began = System.nanoTime();
     recorder.close();
 
-    assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(ShipperKeeper.EXIT_WAIT);
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(RecorderConfig.EXIT_WAIT);
     shipper.destroyForcibly();
     Await.until("it has ended", () -> !shipper.isAlive());
   }

@@ -1,0 +1,82 @@
+package io.causeline.ledger.store;
+
+import io.causeline.ledger.StoredRules;
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.Times;
+import io.causeline.wire.Origin;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes that stand in for containers whose agents have not joined. To the rest of the system each
+ * is a node that registered and was never heard, so whatever its JVM could decide is in doubt.
+ */
+final class StandIns {
+  /** Begins their runs' names. An agent's is a number. */
+  private static final String RUN = "container ";
+
+  private StandIns() {}
+
+  static void expect(Command.ExpectNode wish, State state, Database.Writing writing) {
+    Head head = state.head;
+    long begunAt = Math.max(0, head.time - wish.agoMicros());
+    if (head.forgottenNodes.mayHaveRun(begunAt, head.time)
+        || state.roster.list().stream().anyMatch(node -> mayBeItsOwn(node, wish, begunAt))) {
+      return;
+    }
+    String origin = wish.run().origin().text();
+    int id =
+        state.roster.register(
+            new Command.RegisterNode(RUN + origin, wish.name(), 0, begunAt, origin), head, writing);
+    List<String> rules =
+        state.rules.current().rules().stream()
+            .filter(StoredRules.Installed::on)
+            .map(StoredRules.Installed::name)
+            .toList();
+    if (!rules.isEmpty()) {
+      Gap gap =
+          new Gap(
+              "expected-" + id + "-" + head.time,
+              rules,
+              Times.instant(begunAt),
+              Times.instant(head.time),
+              wish.name() + ": its container has started, and its agent has not reached a monitor",
+              List.of(wish.name()),
+              null,
+              null,
+              List.of());
+      new GapWriter(head, writing).add(gap.causedBy(Cause.RAN_UNHEARD));
+    }
+  }
+
+  /** Before format 11, a node lost its origin at its end. */
+  private static boolean mayBeItsOwn(NodeState node, Command.ExpectNode wish, long begunAt) {
+    Origin origin = parse(node.origin());
+    return origin != null
+        ? wish.run().has(origin)
+        : node.name().equals(wish.name()) && node.joinedAt() >= begunAt;
+  }
+
+  /** Ends those of the container that this agent joins from, for they are its run or an earlier. */
+  static void makeWayFor(Command.RegisterNode agent, State state, Database.Writing writing) {
+    Origin real = parse(agent.origin());
+    if (real == null) {
+      return;
+    }
+    for (NodeState node : state.roster.withRunsLike(RUN)) {
+      Origin own = parse(node.origin());
+      if (own != null
+          && own.container().equals(real.container())
+          && !own.aliveAt().isAfter(real.aliveAt())) {
+        state.roster.setStatus(
+            node.id(), NodeState.Status.GONE, state.head.time, state.head, writing);
+      }
+    }
+  }
+
+  private static @Nullable Origin parse(@Nullable String origin) {
+    return origin == null ? null : Origin.parse(origin);
+  }
+}
