@@ -76,8 +76,9 @@ class Crossings(UpCluster):
         sources = [HERE / it for it in ("Support.scala", *sources)]
         execute(*compiler, "-usejavacp", "-nowarn", "-d", self.work / "classes", *sources)
 
-    def monitor(self, rules="paid.rules", monitors=1):
-        self.start_monitors("512m", "--monitors", monitors, "--rules", HERE / rules)
+    def monitor(self, rules="paid.rules", monitors=1, declarations=""):
+        file = self.file(rules, declarations + (HERE / rules).read_text())
+        self.start_monitors("512m", "--monitors", monitors, "--rules", file)
 
     def run(self, name, *command):
         self.processes.append(launch(command, self.work / f"{name}.log"))

@@ -3,7 +3,7 @@
 
 busy     It persists payments, and the monitored JVM recovers them and releases. Before that, some actor has persisted 3,000 events at once.
 forward  It recovers bookings, and persists their payments. The monitored JVM recovers those within the window.
-unseen   The same, but no monitored actor ever reads what it has written.
+unseen   The same, but no monitored actor ever reads what it has written. The rules declare the journal unmonitored.
 
 CONTROL=1 gives it an agent.
 """
@@ -19,7 +19,7 @@ from harness.setups.fleet import FleetRun, missed
 
 (HOW,) = sys.argv[1:]
 TRIGGER, RELATION = ("Release", "preceded") if HOW == "busy" else ("Book", "followed")
-RULES = "".join(
+RULES = "unmonitored journal" * (HOW == "unseen") + "".join(
     f"""
 rule {name} {{
   when any receives {TRIGGER}(k: k)

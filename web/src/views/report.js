@@ -21,6 +21,8 @@ const FINDINGS_SHOWN = 8;
 const ASSUMPTIONS = {
   history: "the rule's history statement",
   "no outside order": "no outside order: nothing unseen, such as a database, ordered the events",
+  "no unmonitored JVM":
+    "no unmonitored JVM: none beyond a call, a topic or a journal had the missing event",
   "single incarnation":
     "a single incarnation: the entity did not also run on a node whose records are missing",
 };

@@ -87,6 +87,8 @@ final class ReportText {
       case Report.NO_OUTSIDE_ORDER ->
           "no outside order: nothing unseen, such as a database, ordered the events"
               + (report.noRootBetween() ? " in mid-flow" : "");
+      case Report.NO_UNMONITORED_JVM ->
+          "no unmonitored JVM: none beyond a call, a topic or a journal had the missing event";
       case Report.SINGLE_INCARNATION ->
           "a single incarnation: the entity did not also run on a node whose records are missing";
       default -> assumption;

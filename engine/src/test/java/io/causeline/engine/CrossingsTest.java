@@ -787,10 +787,35 @@ class CrossingsTest {
   }
 
   /** Installs one rule for each of the {@link #RELATIONS}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "'' | VVVVV",
+        "unmonitored topic \"paid\" | ?????",
+        "unmonitored calls, topic \"pa*\" | ?????",
+        "unmonitored topic \"other\", calls, journal | VVVVV"
+      })
+  void anEventMayBeBeyondATopicThatIsDeclaredUnmonitored(String declaration, String verdicts)
+      throws RuleException {
+    begin("sends", declaration + "\n");
+    releaseAfter(reads(record("paid", 3, PROOF)));
+    scene.pass(ofSeconds(7));
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+
+    assertVerdicts(verdicts);
+    assertThat(scene.reports())
+        .allMatch(it -> it.assumptions().equals(List.of("no unmonitored JVM")) && it.pages());
+  }
+
   private void begin(String verb) throws RuleException {
+    begin(verb, "");
+  }
+
+  private void begin(String verb, String declarations) throws RuleException {
     String ack = "Payment(s) " + verb + " Ack(shipment: s)";
     String release = "Dock sends Release(shipment: s)";
-    var rules = new StringBuilder();
+    var rules = new StringBuilder(declarations);
     for (String relation : RELATIONS) {
       String clause =
           switch (relation) {

@@ -358,6 +358,31 @@ class UnmonitoredWriterTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "must be followed by, 2s, true, 2",
+    "must be followed by, 2s, false, 0",
+    "must not be followed by, 2s, true, 2",
+    "must not be followed by, 2s, false, 0",
+    "must not be followed by, 1h, true, 2",
+    "must not be concurrent with, 2s, false, 2"
+  })
+  void aJournalThatIsDeclaredUnmonitoredNeedsNoRecoveryToShowIt(
+      String relation, String window, boolean writes, int unchecked) throws RuleException {
+    String rule = "rule r { unmonitored journal when Dock sends Release(shipment: s) %s }";
+    Scene scene = new Scene(rule.formatted(relation + ACK + window));
+    scene.pass(ofSeconds(6));
+    release(scene, writes);
+    scene.pass(ofSeconds(3));
+    Entity second = scene.east.start("Dock", 8).wakes();
+    second.sends(new Release(8));
+    if (writes) {
+      second.writes(81, 5);
+    }
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+  }
+
   private static Scene scene(String clause) throws RuleException {
     return scene(new EngineConfig(256 << 20), clause);
   }

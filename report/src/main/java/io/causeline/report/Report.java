@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param assumes the first of {@code assumptions}
  * @param acknowledgedAt null until the ledger has stored the report
  * @param assumptions what the verdict takes on trust: {@link #HISTORY}, {@link #NO_OUTSIDE_ORDER},
- *     {@link #SINGLE_INCARNATION}
+ *     {@link #NO_UNMONITORED_JVM}, {@link #SINGLE_INCARNATION}
  * @param neverMatched true if no event has matched {@code missing} since the rule was installed
  * @param ruleText the rule as it was written then; null in a report of release 0.1.0
  * @param hangsOn only in a suspect, and null in one that a release before 0.6.0 stored
@@ -73,6 +73,9 @@ public record Report(
 
   /** Nothing that is not recorded, such as a database, put the two events in order. */
   public static final String NO_OUTSIDE_ORDER = "no outside order";
+
+  /** No JVM without an agent, beyond a call, a topic or a journal, had the event that it lacks. */
+  public static final String NO_UNMONITORED_JVM = "no unmonitored JVM";
 
   /**
    * Only stored reports of release 0.2.0 have this: the entity that owes the event did not also run
@@ -180,7 +183,8 @@ public record Report(
     return assumptions.stream()
         .allMatch(
             it ->
-                (noLossDiscounted && it.equals(HISTORY))
+                it.equals(NO_UNMONITORED_JVM)
+                    || (noLossDiscounted && it.equals(HISTORY))
                     || (noRootBetween && it.equals(NO_OUTSIDE_ORDER)));
   }
 

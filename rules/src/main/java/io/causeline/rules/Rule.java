@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param text the rule as its author laid it out, with the comments inside it
  * @param labels its own and its file's, by name. Like {@code shadow}, they are in no fingerprint
  * @param shadow whether its reports alert nobody
+ * @param unmonitored its own declarations and its file's
  */
 public record Rule(
     String name,
@@ -31,7 +32,8 @@ public record Rule(
     List<String> clauseFingerprints,
     String text,
     Map<String, String> labels,
-    boolean shadow) {
+    boolean shadow,
+    Unmonitored unmonitored) {
   public Rule {
     variables = List.copyOf(variables);
     when = List.copyOf(when);

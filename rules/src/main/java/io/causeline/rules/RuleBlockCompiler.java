@@ -27,10 +27,12 @@ final class RuleBlockCompiler {
   private final Source source;
   private final List<CapturePlan.Kind> kinds;
   private final Hashing hashing;
+  private final Unmonitored unmonitored;
   private final Scope whenScope = new Scope();
   private final List<Selector> when = new ArrayList<>();
 
-  RuleBlockCompiler(Source source, List<CapturePlan.Kind> kinds, Hashing hashing) {
+  RuleBlockCompiler(Source source, List<CapturePlan.Kind> kinds, Hashing hashing, Unmonitored unmonitored) {
+    this.unmonitored = unmonitored;
     this.source = source;
     this.kinds = kinds;
     this.hashing = hashing;
@@ -79,9 +81,10 @@ final class RuleBlockCompiler {
             List.of(),
             "",
             Map.of(),
-            false);
+            false,
+            unmonitored);
     List<ActorPattern> through = clauses.stream().flatMap(c -> c.through().stream()).toList();
-    String fingerprint = digest(meaningfulTokens(syntax) + declarations(rule.patterns(), through));
+    String fingerprint = digest(meaningfulTokens(syntax) + declarations(rule.patterns(), through) + unmonitored.tokens());
     String shared =
         rule.whenTokens() + (history == null ? "" : "\n" + source.tokens(syntax.history()));
     List<Selector> sharedSelectors = new ArrayList<>(when);
@@ -98,7 +101,8 @@ final class RuleBlockCompiler {
         clauses.stream().map(clause -> fingerprint(shared, sharedSelectors, clause)).toList(),
         source.verbatim(syntax),
         Labels.compile(source, syntax.labels(), filesLabels),
-        syntax.shadow != null);
+        syntax.shadow != null,
+        unmonitored);
   }
 
   /** Leaves out what only says whom to alert, so that a change of it keeps the open matches. */
@@ -125,7 +129,7 @@ final class RuleBlockCompiler {
         Stream.concat(shared.stream(), clause.selectors().stream())
             .flatMap(selector -> selector.alternatives().stream())
             .toList();
-    return digest(sharedTokens + "\n" + clause.tokens() + declarations(patterns, clause.through()));
+    return digest(sharedTokens + "\n" + clause.tokens() + declarations(patterns, clause.through()) + unmonitored.tokens());
   }
 
   private void when(RuleBlockContext syntax) {

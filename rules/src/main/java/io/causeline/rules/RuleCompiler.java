@@ -88,10 +88,12 @@ public final class RuleCompiler {
 
   private List<Rule> rules(Hashing hashing) {
     Map<String, String> labels = Labels.compile(source, file.labels(), Map.of());
+    Unmonitored ofFile = Unmonitored.NONE.and(source, file.unmonitored());
     List<Rule> rules = new ArrayList<>();
     Set<String> names = new HashSet<>();
     for (RuleBlockContext block : source.atMost(Limits.RULES, "rules", file.ruleBlock())) {
-      Rule rule = new RuleBlockCompiler(source, kinds, hashing).compile(block, labels);
+      Unmonitored unmonitored = ofFile.and(source, block.unmonitored());
+      Rule rule = new RuleBlockCompiler(source, kinds, hashing, unmonitored).compile(block, labels);
       if (!names.add(rule.name())) {
         source.problem(block.ruleName(), "there is already a rule named '" + rule.name() + "'");
       }

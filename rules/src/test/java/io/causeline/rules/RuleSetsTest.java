@@ -81,6 +81,18 @@ class RuleSetsTest {
   }
 
   @Test
+  void anUnmonitoredCrossingChangesEveryClauseOfItsFileAndAWrongOneIsRefused() throws Exception {
+    String rule = "rule r { when any sends A must be preceded by any sends B within 1s }";
+    Rule plain = RuleCompiler.compile("", rule).rules().get(0);
+    Rule declared = RuleCompiler.compile("", "unmonitored calls " + rule).rules().get(0);
+
+    assertThat(declared.fingerprint()).isNotEqualTo(plain.fingerprint());
+    assertThat(declared.clauseFingerprints()).isNotEqualTo(plain.clauseFingerprints());
+    assertThatThrownBy(() -> RuleCompiler.compile("", "unmonitored host \"a\" " + rule))
+        .hasMessageContaining("calls or journal");
+  }
+
+  @Test
   void labelsAndShadowAreInNoFingerprint() throws Exception {
     Rule labelled =
         only(

@@ -1,5 +1,7 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.order.UnmonitoredEnds;
+import io.causeline.rules.Unmonitored;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
@@ -77,7 +79,32 @@ final class Absence {
                             ? Recoveries.areAllExplained(
                                 key.graph(), trial.record, from, trial.clock)
                             : Recoveries.leadsToNoWrite(key.graph(), trial.record, from, to));
-    return may ? key.coverage.doubtOfJournal(from) : null;
+    if (may) {
+      return key.coverage.doubtOfJournal(from);
+    }
+    return !trial.check.rule.unmonitored().isEmpty()
+            && (relation == Relation.CONCURRENT_WITH
+                || mayMeetUnmonitored(trial, trial.valuesCode(), trial.cell, relation, from, to))
+        ? Doubt.UNMONITORED_END
+        : null;
+  }
+
+  /** Whether a crossing that the rule declares unmonitored may lie on that side of an event. */
+  private boolean mayMeetUnmonitored(
+      Trial trial, long subject, int cell, Relation relation, long from, long to) {
+    Unmonitored declared = trial.check.rule.unmonitored();
+    if (relation.forward() && declared.journal() && key.type(cell).event() == EventKind.PERSIST) {
+      return true;
+    }
+    return key.coverage.mayHaveCrossed(
+            relation.backward(), declared.journal(), from - trial.skew, to + trial.skew)
+        && !shown(
+            trial,
+            trial.code(Trial.NoteKind.NO_UNMONITORED_END, subject),
+            () ->
+                relation.backward()
+                    ? UnmonitoredEnds.noneBefore(key.graph(), declared, row.id(cell), relation, from, to)
+                    : UnmonitoredEnds.noneAfter(key.graph(), declared, row.id(cell), relation, from, to));
   }
 
   /** The same for an open window that forbids an event, if its gap cannot wait until it closes. */
@@ -91,6 +118,10 @@ final class Absence {
                 && key.coverage.mayShareJournalFrom(key.node(trigger), clock);
     if (may) {
       return key.coverage.doubtOfJournal(from);
+    } else if (!check.rule.unmonitored().isEmpty()
+        && (check.relation == Relation.CONCURRENT_WITH
+            || (check.relation.forward() && closesAt - clock > Timing.NODE_SILENT))) {
+      return Doubt.UNMONITORED_END;
     }
     boolean mayBeRead =
         check.relation.forward()
@@ -164,10 +195,14 @@ final class Absence {
 
   /** Why an event of a lost node may lie between two of the key's, by crossings; or null. */
   @Nullable Doubt betweenCrossings(Trial trial, int earlier, int later, long from, long to) {
-    if (!key.coverage.anyNodeLostEvents(Objects.requireNonNull(trial.check.unless), from, to)) {
+    long pair = Keys.combine(Keys.code(row.id(earlier)), row.id(later));
+    if (!trial.check.rule.unmonitored().isEmpty()
+        && mayMeetUnmonitored(trial, pair, later, Relation.PRECEDED_BY, from, to)
+        && mayMeetUnmonitored(trial, pair + 1, earlier, Relation.FOLLOWED_BY, from, to)) {
+      return Doubt.UNMONITORED_END;
+    } else if (!key.coverage.anyNodeLostEvents(Objects.requireNonNull(trial.check.unless), from, to)) {
       return null;
     }
-    long pair = Keys.combine(Keys.code(row.id(earlier)), row.id(later));
     Doubt back = wayFromLostNode(trial, pair, later, Relation.PRECEDED_BY, from, to);
     return back != null
             && mayLeadToLostNode(trial, pair + 1, earlier, Relation.FOLLOWED_BY, from, to)

@@ -218,6 +218,9 @@ final class Evidence {
                 cell -> (cell == trial.cell ? triggersCauses : causesOf(cell, trial)).latestRoot());
     boolean inMidFlow = !clause.isNever() && !atRoot && outside.mayEnterAnywhere();
     List<String> assumptions = assumptions(trial, atRoot || inMidFlow);
+    if (mayLackEventBeyondCrossing(trial, ruling.settledAt)) {
+      assumptions.add(Report.NO_UNMONITORED_JVM);
+    }
 
     ChainBuilder chain = newChain(trial);
     chain.recall(key.recalled(trial.use));
@@ -365,6 +368,22 @@ final class Evidence {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
     return assumptions;
+  }
+
+  /** It goes by the crossings of any flow in the window, since a search would cost far more. */
+  private boolean mayLackEventBeyondCrossing(Trial trial, long settledAt) {
+    Check check = trial.check;
+    if (check.clause.isNever() || check.relation == Relation.CONCURRENT_WITH) {
+      return false;
+    }
+    long from = (check.relation.backward() ? trial.from : trial.clock) - trial.skew;
+    long to = settledAt + trial.skew;
+    // What is recovered from a JVM with no agent is noticed, but what such a JVM recovers is not.
+    boolean inwards = key.coverage.mayHaveCrossed(true, /* byRecoveries= */ false, from, to);
+    boolean outwards = key.coverage.mayHaveCrossed(false, /* byRecoveries= */ true, from, to);
+    return check.needsMatch
+        ? check.relation.backward() ? inwards : outwards
+        : check.unless != null && inwards && outwards;
   }
 
   private ChainBuilder newChain(Trial trial) {

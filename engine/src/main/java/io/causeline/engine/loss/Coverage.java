@@ -334,6 +334,16 @@ public final class Coverage {
     return known.journals.unmonitoredUntil != 0 && known.journals.unmonitoredUntil >= from;
   }
 
+  /**
+   * Whether any crossing was read, or else written, in this time.
+   *
+   * @param byRecoveries whether a journal's writes and recoveries count
+   */
+  public boolean mayHaveCrossed(boolean inwards, boolean byRecoveries, long from, long to) {
+    return (inwards ? known.crossings.wasAnyRead(from, to) : known.crossings.wasAnyWritten(from, to))
+        || (byRecoveries && known.journals.wasUsedSince(from));
+  }
+
   /** Why a journal is in doubt since a time. A write that is missing looks like another JVM's. */
   public Doubt doubtOfJournal(long from) {
     boolean mayBeOwn = lacksRecords(0, Long.MAX_VALUE) || lacksState(0, Long.MAX_VALUE);

@@ -51,7 +51,10 @@ public enum Doubt {
       Cause.NEVER_RECORDED,
       "the rule names an event that is never recorded; `causeline status` says what to write instead"),
   UNKNOWN_CLASS(
-      Cause.UNKNOWN_CLASS, "no JVM has had a class or an entity type that the rule names");
+      Cause.UNKNOWN_CLASS, "no JVM has had a class or an entity type that the rule names"),
+  UNMONITORED_END(
+      Cause.UNMONITORED_WRITER,
+      "the event may be in a JVM with no agent, beyond a crossing that the rule declares unmonitored");
 
   public final Cause cause;
   public final String text;

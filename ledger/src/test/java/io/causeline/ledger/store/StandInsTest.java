@@ -43,7 +43,8 @@ class StandInsTest {
     store.apply(EXPECT);
     join("neighbour", "uid/sidecar boot 6000");
     assertThat(states()).containsExactly(LIVE, LIVE, LIVE);
-    assertThat(store.query(it -> it.gapsAfter(0, 9)))
+    var gaps = store.query(it -> it.gapsAfter(0, 9));
+    assertThat(gaps)
         .map(change -> Times.micros(change.value().from()))
         .containsExactly(begunAt);
 

@@ -2,15 +2,17 @@
 // Only parentheses recurse, so bounding their depth before parsing bounds the stack.
 grammar Rules;
 
-file        : (show | kindDeclaration | hashing | labels | ruleBlock)* EOF ;
+file        : (show | kindDeclaration | hashing | labels | unmonitored | ruleBlock)* EOF ;
 show        : 'show' fieldPath (',' fieldPath)* ;
 kindDeclaration : 'actor' kind '=' by=('name' | 'path' | 'class') (STRING | type) ;
 hashing     : 'hash' ('field' fieldPath (',' fieldPath)* | 'actor' kind (',' kind)*) ;
 labels      : 'label' label (',' label)* ;
 label       : word STRING ;
+unmonitored : 'unmonitored' crossing (',' crossing)* ;
+crossing    : word STRING? ;
 
 ruleBlock   : shadow='shadow'? 'rule' ruleName
-              '{' labels* history? (when clause+ | never) labels* '}' ;
+              '{' (labels | unmonitored)* history? (when clause+ | never) labels* '}' ;
 ruleName    : (word | NUMBER | '-')+ ;
 history     : 'history' 'from' from=selector ('until' until=selector)? ;
 when        : 'when' selector ('then' selector)* ;
@@ -53,7 +55,7 @@ signed      : minus='-'? (name | literal | '(' condition ')') ;
 word        : name | keyword ;
 name        : IDENTIFIER | 'name' | 'path' | 'class' | 'field' | 'hash' | 'show' | 'actor' | 'from'
             | 'by' | 'with' | 'cause' | 'letter' | 'never' | 'persists' | 'leaves' | 'unhandled'
-            | 'label' | 'shadow' ;
+            | 'label' | 'shadow' | 'unmonitored' ;
 keyword     : 'rule' | 'history' | 'until' | 'when' | 'then' | 'must' | 'not' | 'be' | 'preceded'
             | 'caused' | 'followed' | 'concurrent' | 'distinct' | 'of' | 'within' | 'unless'
             | 'between' | 'through' | 'sends' | 'receives' | 'starts' | 'stops' | 'fails' | 'dead'
