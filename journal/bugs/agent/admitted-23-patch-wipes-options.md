@@ -19,7 +19,10 @@
 Two other ways were tried. `$(_JAVA_OPTIONS)` appends an `envFrom`'s value, and JDK 17, 21 and 25 do start with that text unexpanded if `-XX:+IgnoreUnrecognizedVMOptions` is given too.
 But that flag would hide every mistyped option of every patched application. A `.hotspotrc` file needs no variable, but the JVM ignores it unless an option names it.
 
-**What is open.** The variable is still lost if it comes from the image, or if the patch is applied without that command. Two images that differ only in that variable give the same workload, so no patch can suit both, whichever of the JVM's three variables it takes.
+**What was left.** The variable was still lost if it comes from the image, or if the patch is applied without that command. Two images that differ only in that variable give the same workload, so no patch can suit both, whichever of the JVM's three variables it takes.
 What remains is a preloaded native library or an admission webhook that reads images. Neither was built.
+
+So the chart no longer chooses. `variable` has no default, and Helm's refusal says how to pick one. A wrong pick still replaces the image's value.
+The find takes the chart's default if it has one, and otherwise the first variable that the refusal offers and the application does not use.
 
 **Tests.** The find, and `install` in `lab/deploy/chart.py`, which runs the printed commands twice against a real API server.

@@ -15,3 +15,19 @@ group as they would after any outage. What they acknowledged meanwhile is [kept 
 
 A test that wiped three disks did not always make the cluster wait. A surviving leader had not yet noticed its loss, so the empty monitors copied its database, and then passed for sound. That is
 harmless unless the leader had been deposed while it was paused. It now gives out a seat only while a majority has answered something that it sent within 1.4 s. This was read from the code, and has no test.
+
+## What they had confirmed meanwhile (upkeep-1-cut-off)
+
+The three cannot know that they were given up, so they must go on confirming. But nothing forces the cluster to forget that afterwards.
+Before a monitor takes the cluster's copy, it writes its sets of rules and its reports since the two parted to `unmerged-N`. `Merger` hands those in once it is ready.
+
+| What | Then | Why |
+|---|---|---|
+| Reports | Are merged by id | Only those since the parting: older ones may have been deleted on purpose |
+| A set of rules | Is installed if the cluster's latest version is in the given-up history | Otherwise both sides have edited it, and only a person can choose. The log has the text |
+| Gaps | Are left out | The recovery's own gap covers that time, and an open one could never be closed |
+| Switches, mutes, webhooks, deletions | Are left out | They have no history that shows which side is later. Not built |
+
+A command to import `replaced-N/` was the first plan. It needs an operator who has read one line of one monitor's log. The file also works on a disk that has no room for that folder.
+
+**Tests.** `RestoreTest.aMonitorThatARecoveryWentWithoutBringsBackItsReportsAndRules`, and `lab/finds/run upkeep-1-cut-off`, unchanged.

@@ -13,3 +13,8 @@ and a key that the folder still has replaces the authority's. A symbolic link wo
 still destroys the only new key here, so the manual no longer says to.
 
 **Cost.** None. **Test.** `CommandsTest.aRenewalKeepsAHashKeyThatWasChanged`.
+
+## upkeep-7-replaced
+
+Nothing can bring back a key whose only copy was deleted, so the documented step must never make such a key. `credentials --new-hash-key` writes the authority's copy first.
+The find replaced the file by hand, which the manual no longer says to do. It now breaks the link as a copy would, and uses the command. `CredentialsCommandTest` has the same.

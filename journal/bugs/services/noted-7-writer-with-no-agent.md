@@ -10,4 +10,21 @@
 So they must report in both runs or in neither. Neither would make a suspect of every violation in a flow that begins with a request or a record from outside.
 An operator could list the topics and hosts that have such peers, but that is a new feature.
 
-It is open. `lab/finds/run noted-7` shows it.
+## The declaration
+
+`unmonitored topic "paid", calls, journal` now says so, for a file or a rule. It also settles [K5e](../stores/K5-writer-with-no-agent.md#what-is-still-open-k5e).
+An absence then needs the same kind of proof as beside a lost node: a walk from the trigger that meets no such crossing (`UnmonitoredEnds`). Rules with no declaration run no new code but for their reports' label.
+
+| Choice | Why |
+|---|---|
+| In the rules, and not an agent's option | It is about where a rule's events can happen. Another team's rule on the same topic may not care |
+| `calls` takes no host | A request does not say who sent it, and proxies rewrite hosts |
+| Any read of a declared topic counts, even one whose write is known | Telling them apart inside the walk was not built. A topic with both kinds of writer has more gaps than it needs |
+| It is in the clauses' fingerprints | An open match was kept under the other meaning |
+
+**With no declaration,** a report that lacks an event assumes `no unmonitored JVM` if any crossing was read, or written, in its window. A walk for each report would be narrower, but floods could not pay for it.
+The assumption does not stop a page, or no flow that begins with a request would page. The finds' runner does not take it as an excuse for a false report.
+
+**What is left.** An undeclared JVM still gives false reports, which name the assumption, and misses under `must not`.
+
+**Tests.** `CrossingsTest.anEventMayBeBeyondATopicThatIsDeclaredUnmonitored`, `UnmonitoredWriterTest`, and the finds `noted-7` and `K5e`, whose rules now have the declaration.

@@ -73,7 +73,7 @@ In another, a JVM with no agent recovers the booking and receives the payment. T
 | Leave both unchecked | No missing later event is ever reported for a flow that persists, and a run with no fault has gaps |
 | Let the agent read the journal's latest number at the window's end | The other JVM need not write: if it only recovers and receives, the journal is the same in both runs too |
 
-`lab/finds/run K5e` shows it, and is expected to fail.
+So the rules must [declare the journal](../services/noted-7-writer-with-no-agent.md#the-declaration), which takes the first way for those who need it. `lab/finds/run K5e` does.
 
 A write that no monitor remembers is also missed if no rule reaches over a minute, so that there is no archive, if the archives lack its time, or past the questions' allowance. To doubt those would give a busy monitored system
 lasting gaps if its journal has no timestamps. To ask the recent slices would link them all again just after a takeover.

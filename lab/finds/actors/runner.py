@@ -13,6 +13,7 @@ sys.dont_write_bytecode = True
 sys.path += ["lab/finds/agent"]
 from harness.java import maven_libraries
 from harness.processes import execute
+from harness.reports import excuses
 from harness.script import CONTROL, give_up
 from harness.up import UpCluster, causeline
 from run import covers, play, wait_until_checked
@@ -67,7 +68,7 @@ class CaseRun(UpCluster):
         for rule, key, verdict in expected:
             found = reports[rule, key]
             if found and verdict == "held":
-                outcome = ASSUMED if all(it.get("assumptions") for it in found) else FALSE
+                outcome = ASSUMED if all(map(excuses, found)) else FALSE
             elif not found and any(covers(gap, rule, key) for gap in gaps):
                 outcome = GAP_IF_HELD if verdict == "held" and GAP_IF_HELD in accept else GAP
             else:

@@ -22,3 +22,8 @@ def covers_node(gap: Json, node: str) -> bool:
 def covers_time(gap: Json, moment: float, slack: float) -> bool:
     begun = instant(gap["from"]) - slack <= moment
     return begun and (not gap.get("to") or moment <= instant(gap["to"]) + slack)
+
+
+def excuses(report: Json) -> bool:
+    """Whether a false report names an assumption that can fail while every JVM has an agent."""
+    return bool(set(report.get("assumptions", [])) - {"no unmonitored JVM"})

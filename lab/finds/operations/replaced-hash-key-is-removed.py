@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A new hash key is moved over the agents', and their whole folder is later removed for a renewal.
+"""The hash key is changed as documented, and the agents' whole folder is later removed for a renewal.
 
-CONTROL=1 writes the key into the file, as documented.
+The credentials have been copied before, so their two keys are two files. CONTROL=1 does not copy them.
 """
 
 import shutil
@@ -14,18 +14,20 @@ from harness.builds import build
 from harness.processes import execute
 from harness.script import CONTROL
 
-KEY = "a" * 44
 program = build() / "causeline"
 
 with tempfile.TemporaryDirectory() as work:
     issued = Path(work) / "issued"
     file = issued / "agent/hash.key"
     execute(program, "credentials", issued)
+    old = file.read_text()
     if not CONTROL:
         file.unlink()
-    file.write_text(KEY)
+        file.write_text(old)
+    execute(program, "credentials", issued, "--new-hash-key", check=False)
+    new = file.read_text()
     shutil.rmtree(file.parent)
     execute(program, "credentials", issued)
-    is_lost = file.read_text() != KEY
+    is_lost = file.read_text() != new or new == old
 print("The old key is back" if is_lost else "The new key is kept")
 sys.exit(1 if is_lost else 0)

@@ -134,7 +134,11 @@ final class Authority {
    */
   private void shareHashKey(Path agents) throws IOException {
     Path own = home.resolve(Credentials.HASH_KEY_FILE);
-    byte[] hashKey = Files.readAllBytes(Files.exists(agents) ? agents : own);
+    storeHashKey(Files.readAllBytes(Files.exists(agents) ? agents : own), own, agents);
+  }
+
+  /** The authority's copy comes first, so that the agents never have a key which it lacks. */
+  static void storeHashKey(byte[] hashKey, Path own, Path agents) throws IOException {
     Secrets.write(own, hashKey);
     Files.deleteIfExists(agents);
     try {

@@ -29,6 +29,11 @@ final class CredentialsCommand implements Callable<Integer> {
           "The monitors' host names or addresses, for tools such as curl that check them.")
   List<String> hosts = new ArrayList<>();
 
+  @Option(
+      names = "--new-hash-key",
+      description = "Give the agents a new hash key, which every later renewal keeps.")
+  boolean newHashKey;
+
   @Override
   public Integer call() throws IOException {
     for (String host : hosts) {
@@ -56,7 +61,10 @@ final class CredentialsCommand implements Callable<Integer> {
       lines.add(
           "--host changed nothing. To use it, first remove " + root.resolve(Access.MONITOR.unit()));
     }
-    if (lacksKey && made.contains(Access.AGENT)) {
+    if (newHashKey) {
+      Authority.storeHashKey(Secrets.newHashKey(), keptKey, agentsKey);
+      lines.add(agentsKey + " has a new key. Restart the application's nodes with it.");
+    } else if (lacksKey && made.contains(Access.AGENT)) {
       lines.add("The agents' hash key was missing, and is now the one in " + keptKey + ".");
       lines.add("If you had replaced it, copy yours from an application's node to " + agentsKey);
     }
@@ -69,7 +77,7 @@ final class CredentialsCommand implements Callable<Integer> {
       case AGENT -> "every application node; it can only send records";
       case READER -> "people and tools that read reports, gaps and metrics";
       case ADMIN -> "people and tools that also change rules and the cluster";
-      case WITNESS -> "causeline witness; it can only read the status and end silent nodes";
+      case WITNESS -> "causeline witness; it can only read the status, and announce and end nodes";
     };
   }
 }

@@ -25,9 +25,13 @@ final class Secrets {
 
   static void ensureHashKey(Path file) throws IOException {
     if (!Files.exists(file)) {
-      byte[] key = new byte[HASH_KEY_BYTES];
-      new SecureRandom().nextBytes(key);
-      write(file, HexFormat.of().formatHex(key).getBytes(StandardCharsets.US_ASCII));
+      write(file, newHashKey());
     }
+  }
+
+  static byte[] newHashKey() {
+    byte[] key = new byte[HASH_KEY_BYTES];
+    new SecureRandom().nextBytes(key);
+    return HexFormat.of().formatHex(key).getBytes(StandardCharsets.US_ASCII);
   }
 }

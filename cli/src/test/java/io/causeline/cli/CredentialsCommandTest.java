@@ -10,6 +10,24 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CredentialsCommandTest {
   @Test
+  void aNewHashKeyOutlivesTheAgentsFolder(@TempDir Path root) throws IOException {
+    var command = new CredentialsCommand();
+    command.root = root;
+    command.issue();
+    Path key = root.resolve("agent/hash.key");
+    String old = Files.readString(key);
+    command.newHashKey = true;
+    command.issue();
+    String changed = Files.readString(key);
+
+    Files.move(root.resolve("agent"), root.resolve("removed"));
+    command.newHashKey = false;
+    command.issue();
+
+    assertThat(Files.readString(key)).isEqualTo(changed).isNotEqualTo(old);
+  }
+
+  @Test
   void itSaysWhenTheAgentsGetTheAuthoritysHashKeyBack(@TempDir Path root) throws IOException {
     var command = new CredentialsCommand();
     command.root = root;

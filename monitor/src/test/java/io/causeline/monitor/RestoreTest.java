@@ -34,6 +34,38 @@ class RestoreTest extends WithMonitors {
   private final AtomicLong lastId = new AtomicLong();
 
   @Test
+  void aMonitorThatARecoveryWentWithoutBringsBackItsReportsAndRules() throws IOException {
+    ApiClient client = start(3);
+    client.applyRules("test.rules", RULES.replace("1h", "1s"));
+    monitors.get(0).close();
+    copy(ledgerOf(0), folder.resolve("backup"));
+    monitors.set(0, Monitor.start(config(0)));
+    eventually().until(client::allReady);
+    try (Sender sender = Sender.start()) {
+      awaitReportOf(open(sender, "dock"), client);
+    }
+    client.applyRules("test.rules", "rule later { never any sends Other }");
+    List<Long> reported = reportedIds(client).toList();
+    monitors.forEach(Monitor::close);
+    for (int at = 0; at < 2; at++) {
+      Files.move(config(at).dir(), folder.resolve("lost-" + at));
+    }
+    copy(folder.resolve("backup"), ledgerOf(0));
+    for (int at = 0; at < 2; at++) {
+      monitors.set(at, Monitor.start(config(at)));
+    }
+    List<String> away = List.of(addresses.get(2).toString());
+    eventually().until(() -> !client.recoverWithout(away).isEmpty());
+    eventually().until(() -> client.readyMonitors().size() == 2);
+    assertThat(client.reports()).isEmpty();
+
+    monitors.set(2, Monitor.start(config(2)));
+
+    eventually().untilAsserted(() -> assertThat(reportedIds(client)).containsAll(reported));
+    assertThat(client.rules().text()).contains("later");
+  }
+
+  @Test
   void agentsAndAMonitorThatRanOnTakeTheRestoredState() throws IOException {
     ApiClient client = start(VOTERS + 1);
     client.applyRules("test.rules", RULES.replace("1h", "1s"));

@@ -1,5 +1,6 @@
 package io.causeline.ledger.raft;
 
+import io.causeline.ledger.store.Unmerged;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
@@ -180,6 +181,7 @@ public final class Replica implements AutoCloseable {
         }
         offeredAt = offered.applied();
         if (offeredAt.generation() > applied().generation() && checked.gaveUp(reach().position())) {
+          keepForMerging(checked.lastSharedWith(reach().position()));
           keepAside();
         }
       }
@@ -284,6 +286,22 @@ public final class Replica implements AutoCloseable {
   @Override
   public void close() {
     exchange(null);
+  }
+
+  /** On a disk that is too full for it, the monitor must still be able to rejoin. */
+  private void keepForMerging(@Nullable Long lastShared) throws IOException, RocksDBException {
+    if (lastShared == null) {
+      return;
+    }
+    Path copy = copy();
+    try (Store whole = new Store(copy, false)) {
+      readBeyond(reach(), whole::apply);
+      Unmerged.write(whole, lastShared, folder);
+    } catch (IOException e) {
+      LOG.warn("what a recovery gave up cannot be merged: {}", e.getMessage());
+    } finally {
+      FileUtils.deleteFully(copy);
+    }
   }
 
   private void keepAside() throws IOException {

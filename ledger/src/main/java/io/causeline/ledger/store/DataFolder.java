@@ -203,6 +203,13 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** Gives a file of the scratch folder its lasting name. */
+  void keep(Path draft, String name) throws IOException {
+    sync(draft);
+    Files.move(draft, dir.resolve(name), ATOMIC_MOVE);
+    sync(dir);
+  }
+
   /** Whether it has lost its store or was set back, and has not caught up since. */
   public boolean damaged() {
     return Files.exists(dir.resolve("damaged")) || Files.exists(dir.resolve(SET_BACK));

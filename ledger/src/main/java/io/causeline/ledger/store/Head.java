@@ -80,6 +80,10 @@ public final class Head implements Cloneable {
   /** For each forced recovery, by its generation, the position that it went on from. */
   Map<Long, Position> forcedFrom = Map.of();
 
+  /** For each of those since format 11, the last change of the feed that it kept. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  Map<Long, Long> forcedAfter = Map.of();
+
   long reportBytes;
   long deletedThrough;
 

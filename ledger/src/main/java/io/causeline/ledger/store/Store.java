@@ -1,5 +1,8 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.Report;
+import java.util.Objects;
+import java.util.function.Consumer;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.OverloadGap;
@@ -102,6 +105,9 @@ public final class Store implements AutoCloseable {
       Map<Long, Position> forcedFrom = new HashMap<>(head.forcedFrom);
       forcedFrom.put(proposal.generation(), head.applied);
       head.forcedFrom = Map.copyOf(forcedFrom);
+      Map<Long, Long> forcedAfter = new HashMap<>(head.forcedAfter);
+      forcedAfter.put(proposal.generation(), lastPosition);
+      head.forcedAfter = Map.copyOf(forcedAfter);
       head.lastNode += LOST_IDS;
       head.sequence += LOST_CHANGES;
       head.skipped = head.skipped.with(lastPosition, head.sequence);
@@ -124,6 +130,29 @@ public final class Store implements AutoCloseable {
   public boolean gaveUp(Position other) {
     var next = new TreeMap<>(state.head.forcedFrom).higherEntry(other.generation());
     return next != null && other.compareTo(next.getValue()) > 0;
+  }
+
+  /** For a copy that it {@link #gaveUp}: the last change of the feed that both have, if known. */
+  public @Nullable Long lastSharedWith(Position other) {
+    return state.head.forcedAfter.get(
+        new TreeMap<>(state.head.forcedFrom).higherKey(other.generation()));
+  }
+
+  /** Gives each report that has changed since, as its monitor found it. */
+  void reportsAfter(long sequence, Consumer<Report> consumer) {
+    database.read(
+        reading -> {
+          reading.ascend(
+              Layout.REPORT_CHANGES,
+              Layout.sortable(sequence + 1),
+              (change, id) -> {
+                var stored =
+                    reading.get(Layout.report(Codec.read(id, String.class)), Layout.StoredReport.class);
+                consumer.accept(Objects.requireNonNull(stored).asPacked().unpack());
+                return true;
+              });
+          return reading;
+        });
   }
 
   /** Whether this release has written it last. */
