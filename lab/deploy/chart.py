@@ -235,7 +235,9 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
     expect_soon("the witness ends it on Kubernetes' word", nodes, {name: "gone"})
     unheard = till["metadata"]["name"]
     server.start_container("shop", unheard, "till", ends=True)
-    expect_soon("a patched container that ended unheard is a node", lambda: unheard in nodes(), True)
+    expect_soon(
+        "a patched container that ended unheard is a node", lambda: unheard in nodes(), True
+    )
 
 
 def check_host_spool(places: dict[str, str]) -> None:

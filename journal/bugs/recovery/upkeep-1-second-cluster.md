@@ -19,13 +19,13 @@ harmless unless the leader had been deposed while it was paused. It now gives ou
 ## What they had confirmed meanwhile (upkeep-1-cut-off)
 
 The three cannot know that they were given up, so they must go on confirming. But nothing forces the cluster to forget that afterwards.
-Before a monitor takes the cluster's copy, it writes its sets of rules and its reports since the two parted to `unmerged-N`. `Merger` hands those in once it is ready.
+Before a monitor takes the cluster's copy, it writes its sets of rules and its findings since the two parted to `unmerged-N`. `Merger` hands those in once it is ready.
 
 | What | Then | Why |
 |---|---|---|
 | Reports | Are merged by id | Only those since the parting: older ones may have been deleted on purpose |
 | A set of rules | Is installed if the cluster's latest version is in the given-up history | Otherwise both sides have edited it, and only a person can choose. The log has the text |
-| Gaps | Are left out | The recovery's own gap covers that time, and an open one could never be closed |
+| Gaps | Come under new ids, closed, and without suspects | The first guess was that the recovery's own gap covers them. It does not cover a JVM that came and went later, beside the three |
 | Switches, mutes, webhooks, deletions | Are left out | They have no history that shows which side is later. Not built |
 
 A command to import `replaced-N/` was the first plan. It needs an operator who has read one line of one monitor's log. The file also works on a disk that has no room for that folder.

@@ -33,7 +33,9 @@ RECEIVED = PAID.replace("sends Ack", "receives Ack")
 with Run("Guest", RECEIVED if sys.argv[1] == "named-reply" else PAID) as run:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     more = ",exit-wait=1" * (sys.argv[1] == "exit")
-    command = [it + more * it.startswith("-javaagent:") for it in map(str, run.command(not CONTROL))]
+    command = [
+        it + more * it.startswith("-javaagent:") for it in map(str, run.command(not CONTROL))
+    ]
     with subprocess.Popen(command, text=True, **pipes) as app:
         found = next(line for line in app.stdout if line.startswith("kept")) == "kept true\n"
         if sys.argv[1] == "signal":

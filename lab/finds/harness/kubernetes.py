@@ -56,7 +56,9 @@ class ApiServer:
 
     def start_controllers(self) -> None:
         """From now on, workloads get pods, and pods get disks and machines."""
-        controllers = "--controllers=statefulset,daemonset,deployment,job,replicaset,persistentvolume-binder"
+        controllers = (
+            "--controllers=statefulset,daemonset,deployment,job,replicaset,persistentvolume-binder"
+        )
         options = [f"--kubeconfig={self.config}", "--secure-port=0", "--leader-elect=false"]
         for words in (["kube-controller-manager", controllers], ["kube-scheduler"]):
             self.run.processes.append(launch(words + options, self.run.work / f"{words[0]}.log"))
@@ -115,7 +117,9 @@ class ApiServer:
         """Makes a pod whose container `app` has the chart's mark. Returns the agent's option."""
         mark = {"name": "CAUSELINE_WATCHED_BY", "value": "default/causeline"}
         spec = {"containers": [{"name": "app", "image": "app", "env": [mark]}]}
-        pod = self.call("POST", "namespaces/default/pods", {"metadata": {"name": name}, "spec": spec})
+        pod = self.call(
+            "POST", "namespaces/default/pods", {"metadata": {"name": name}, "spec": spec}
+        )
         return f",container={pod['metadata']['uid']}/app"
 
     def start_witness(self, monitors: str, join_seconds: int) -> None:

@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import io.causeline.wire.ContainerRun;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.StoredFindings;
@@ -9,6 +8,7 @@ import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
+import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import io.causeline.wire.Sighting;
 import io.causeline.wire.protocol.Credentials;

@@ -81,7 +81,8 @@ final class Guard implements Handler {
     }
     if (role == Access.WITNESS) {
       if (!OF_A_WITNESS.contains(http.req().getMethod() + " " + http.path())) {
-        throw Refusal.forbidden("a witness's credential can only read the status, and announce and end nodes");
+        throw Refusal.forbidden(
+            "a witness's credential can only read the status, and announce and end nodes");
       }
     } else if (changes && role != Access.ADMIN && !isFounding(role, http)) {
       throw Refusal.forbidden(

@@ -1,7 +1,5 @@
 package io.causeline.api;
 
-import java.util.concurrent.TimeUnit;
-import io.causeline.wire.Origin;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
@@ -17,6 +15,7 @@ import io.causeline.ledger.Member;
 import io.causeline.ledger.OvertakenException;
 import io.causeline.ledger.Retention;
 import io.causeline.report.Json;
+import io.causeline.wire.Origin;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 

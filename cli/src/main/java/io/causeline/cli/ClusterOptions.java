@@ -62,7 +62,9 @@ final class ClusterOptions {
   AgentFlag agentFlag() throws IOException {
     return dir != null
         ? local(dir).agentFlag()
-        : new AgentFlag(Home.agentJar(), remote()).with("credentials", agentCredentials()).with("spool", "auto");
+        : new AgentFlag(Home.agentJar(), remote())
+            .with("credentials", agentCredentials())
+            .with("spool", "auto");
   }
 
   ApiClient client() throws IOException {

@@ -1,9 +1,8 @@
 package io.causeline.cli;
 
-import io.fabric8.kubernetes.api.model.Container;
-import java.util.List;
 import io.causeline.wire.Origin;
 import io.causeline.wire.Origin.SeenEnd;
+import io.fabric8.kubernetes.api.model.Container;
 import io.fabric8.kubernetes.api.model.ContainerState;
 import io.fabric8.kubernetes.api.model.ContainerStateTerminated;
 import io.fabric8.kubernetes.api.model.ContainerStatus;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

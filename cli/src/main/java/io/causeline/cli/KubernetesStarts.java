@@ -76,7 +76,11 @@ final class KubernetesStarts {
             status.getLastState() == null ? null : status.getLastState().getTerminated();
         String lastEnd = last == null ? null : last.getFinishedAt();
         note(pod, status.getName(), status.getLastState(), scheduledAt(pod, status, 1));
-        note(pod, status.getName(), status.getState(), lastEnd != null ? lastEnd : scheduledAt(pod, status, 0));
+        note(
+            pod,
+            status.getName(),
+            status.getState(),
+            lastEnd != null ? lastEnd : scheduledAt(pod, status, 0));
       }
     }
   }
@@ -85,7 +89,8 @@ final class KubernetesStarts {
     return KubernetesEnds.containersOf(pod)
         .filter(container -> container.getName().equals(name))
         .flatMap(container -> container.getEnv().stream())
-        .anyMatch(it -> it.getName().equals(MARK) && (cluster == null || cluster.equals(it.getValue())));
+        .anyMatch(
+            it -> it.getName().equals(MARK) && (cluster == null || cluster.equals(it.getValue())));
   }
 
   /** For a container's first run. It is by the API server's clock, where a start is by its own. */
@@ -101,7 +106,8 @@ final class KubernetesStarts {
         .orElse(pod.getMetadata().getCreationTimestamp());
   }
 
-  private void note(Pod pod, String name, @Nullable ContainerState state, @Nullable String notBefore) {
+  private void note(
+      Pod pod, String name, @Nullable ContainerState state, @Nullable String notBefore) {
     ContainerStateTerminated end = state == null ? null : state.getTerminated();
     String text =
         state != null && state.getRunning() != null
@@ -114,12 +120,14 @@ final class KubernetesStarts {
     Instant startedAt = Instant.parse(text);
     long millis = startedAt.toEpochMilli();
     List<Start> starts =
-        byContainer.computeIfAbsent(pod.getMetadata().getUid() + "/" + name, any -> new ArrayList<>());
+        byContainer.computeIfAbsent(
+            pod.getMetadata().getUid() + "/" + name, any -> new ArrayList<>());
     Start start = starts.stream().filter(it -> it.millis == millis).findAny().orElse(null);
     if (start == null) {
       // The machine's clock may be fast, so the earliest of all that is known counts.
       Instant earliest = notBefore == null ? startedAt : Instant.parse(notBefore);
-      start = new Start(pod, millis, Collections.min(List.of(startedAt, earliest, clock.instant())));
+      start =
+          new Start(pod, millis, Collections.min(List.of(startedAt, earliest, clock.instant())));
       starts.add(start);
     }
     if (KubernetesEnds.wasSeen(end)) {
@@ -157,7 +165,9 @@ final class KubernetesStarts {
   synchronized void forget(Origin origin) {
     String container = origin.container();
     List<Start> starts = byContainer.get(container);
-    if (starts != null && starts.removeIf(it -> runOf(container, it).has(origin)) && starts.isEmpty()) {
+    if (starts != null
+        && starts.removeIf(it -> runOf(container, it).has(origin))
+        && starts.isEmpty()) {
       byContainer.remove(container);
     }
   }

@@ -1,7 +1,5 @@
 package io.causeline.cli;
 
-import java.time.InstantSource;
-import java.time.Instant;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,10 @@ final class WitnessCommand implements Callable<Integer> {
   @Option(
       names = "--watched-by",
       paramLabel = "NAME",
-      description = "Expect agents only where $" + KubernetesStarts.MARK + " is this. Default: wherever it is set.")
+      description =
+          "Expect agents only where $"
+              + KubernetesStarts.MARK
+              + " is this. Default: wherever it is set.")
   @Nullable String watchedBy;
 
   private @Nullable ApiClient monitors;

@@ -1,6 +1,5 @@
 package io.causeline.cli;
 
-import java.time.InstantSource;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.api.Refusal;
@@ -12,6 +11,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

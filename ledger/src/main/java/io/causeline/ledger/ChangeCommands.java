@@ -1,9 +1,9 @@
 package io.causeline.ledger;
 
-import io.causeline.wire.ContainerRun;
 import io.causeline.ledger.store.Codec;
 import io.causeline.ledger.store.Command;
 import io.causeline.report.NodeState;
+import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

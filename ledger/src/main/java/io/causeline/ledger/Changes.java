@@ -1,7 +1,7 @@
 package io.causeline.ledger;
 
-import io.causeline.wire.ContainerRun;
 import io.causeline.report.NodeState;
+import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

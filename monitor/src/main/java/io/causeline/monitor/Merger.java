@@ -9,6 +9,7 @@ import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.View;
 import io.causeline.ledger.store.Unmerged;
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,16 +20,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Hands the cluster what this monitor had confirmed before it learnt of a recovery without it.
- * Reports merge by their ids. Doing it twice, or on several monitors, changes nothing more.
+ * Findings merge by their ids. Doing it twice, or on several monitors, changes nothing more.
  */
 final class Merger {
   private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
-  private static final int REPORTS_AT_ONCE = 200;
+  private static final int FINDINGS_AT_ONCE = 200;
 
   private final Path ledgerFolder;
   private final Ledger ledger;
@@ -66,22 +68,24 @@ final class Merger {
   }
 
   private void merge(Path file) throws IOException {
-    List<Report> reports = new ArrayList<>();
+    List<Unmerged.Item> findings = new ArrayList<>();
     Unmerged.read(
         file,
         item -> {
           if (item.set() != null) {
             merge(item.set(), Objects.requireNonNull(item.versions()));
-          } else if (reports.add(Objects.requireNonNull(item.report())) && reports.size() == REPORTS_AT_ONCE) {
-            submit(reports);
+          } else if (findings.add(item) && findings.size() == FINDINGS_AT_ONCE) {
+            submit(findings);
           }
         });
-    submit(reports);
+    submit(findings);
   }
 
-  private void submit(List<Report> reports) {
-    ledger.submit(new Findings(List.copyOf(reports), List.of(), List.of(), Map.of(), Map.of())).join();
-    reports.clear();
+  private void submit(List<Unmerged.Item> items) {
+    List<Report> reports = items.stream().flatMap(it -> Stream.ofNullable(it.report())).toList();
+    List<Gap> gaps = items.stream().flatMap(it -> Stream.ofNullable(it.gap())).toList();
+    ledger.submit(new Findings(reports, gaps, List.of(), Map.of(), Map.of())).join();
+    items.clear();
   }
 
   /** A set takes its given-up text only if nobody has edited it since the two copies parted. */
@@ -93,7 +97,8 @@ final class Merger {
     if (text.equals(ledger.view().rules().textOf(set)) || has(kept, latest)) {
       return;
     } else if (!kept.isEmpty() && !has(givenUp, kept.get(kept.size() - 1))) {
-      LOG.warn("the rules {} were edited on both sides of a recovery; this is left out: {}", set, text);
+      LOG.warn(
+          "the rules {} were edited on both sides of a recovery; this is left out: {}", set, text);
       return;
     }
     var basis = new Basis(ThreadLocalRandom.current().nextLong(), seen, seen);

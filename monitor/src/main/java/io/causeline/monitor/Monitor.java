@@ -120,7 +120,8 @@ public final class Monitor implements AutoCloseable {
               }
             });
     opened.push(stopListening::run);
-    var merger = new Merger(config.dir().resolve("ledger"), ledger, workers.droppingWhenBehind("merge", 1));
+    var merger =
+        new Merger(config.dir().resolve("ledger"), ledger, workers.droppingWhenBehind("merge", 1));
     opened.push(ledger.onChange(merger::onChange)::run);
     Executor timekeeping = workers.droppingWhenBehind("time", 1);
     opened.push(ledger.onChange(view -> timekeeping.execute(() -> keepTime(view)))::run);

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Status;
+import io.causeline.api.Switch;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.shipper.Sender;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.wire.BatchWriter;
@@ -45,6 +47,7 @@ class RestoreTest extends WithMonitors {
       awaitReportOf(open(sender, "dock"), client);
     }
     client.applyRules("test.rules", "rule later { never any sends Other }");
+    client.setSwitch(new Switch(Switch.Scope.RULE, "later"), false);
     List<Long> reported = reportedIds(client).toList();
     monitors.forEach(Monitor::close);
     for (int at = 0; at < 2; at++) {
@@ -63,6 +66,11 @@ class RestoreTest extends WithMonitors {
 
     eventually().untilAsserted(() -> assertThat(reportedIds(client)).containsAll(reported));
     assertThat(client.rules().text()).contains("later");
+    eventually()
+        .until(
+            () ->
+                client.gaps().stream()
+                    .anyMatch(it -> it.cause() == Cause.RULE_OFF && it.to() != null));
   }
 
   @Test

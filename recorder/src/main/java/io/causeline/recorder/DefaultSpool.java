@@ -21,13 +21,17 @@ final class DefaultSpool {
   static @Nullable Path in(Path parent, List<String> monitors) {
     try {
       // A container's user may have no name, so a new file shows who it is.
-      Path own = Files.createFile(parent.resolve("causeline-" + ProcessHandle.current().pid() + "-" + System.nanoTime()));
+      Path own =
+          Files.createFile(
+              parent.resolve(
+                  "causeline-" + ProcessHandle.current().pid() + "-" + System.nanoTime()));
       var user = Files.getOwner(own);
       Files.delete(own);
       String whose = user.getName() + new TreeSet<>(monitors);
       Path folder = parent.resolve("causeline-spool-" + Integer.toHexString(whose.hashCode()));
       Files.createDirectories(
-          folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       // Anybody can make a folder there first, and would then choose what is shipped.
       if (!Files.getOwner(folder, NOFOLLOW_LINKS).equals(user)) {
         throw new IOException(folder + " is another user's");

@@ -1,7 +1,6 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.fields.AllowedMethods;
-import java.time.Duration;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.shipper.link.MonitorList;
 import io.causeline.recorder.shipper.spool.Spool;
@@ -10,6 +9,7 @@ import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +91,7 @@ public record RecorderConfig(
     Map<String, String> given = given(options);
     var unused = LinkHosts.parse(given.get("link-hosts"));
     var unusedMethods = AllowedMethods.parse(given.get("methods"));
-    var alsoUnused = exitWait(options);
+    exitWait(options);
     String monitors = given.getOrDefault("monitors", "");
     String name = given.get("name");
     RecorderConfig defaults =

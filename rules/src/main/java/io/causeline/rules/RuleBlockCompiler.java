@@ -31,7 +31,8 @@ final class RuleBlockCompiler {
   private final Scope whenScope = new Scope();
   private final List<Selector> when = new ArrayList<>();
 
-  RuleBlockCompiler(Source source, List<CapturePlan.Kind> kinds, Hashing hashing, Unmonitored unmonitored) {
+  RuleBlockCompiler(
+      Source source, List<CapturePlan.Kind> kinds, Hashing hashing, Unmonitored unmonitored) {
     this.unmonitored = unmonitored;
     this.source = source;
     this.kinds = kinds;
@@ -84,7 +85,11 @@ final class RuleBlockCompiler {
             false,
             unmonitored);
     List<ActorPattern> through = clauses.stream().flatMap(c -> c.through().stream()).toList();
-    String fingerprint = digest(meaningfulTokens(syntax) + declarations(rule.patterns(), through) + unmonitored.tokens());
+    String fingerprint =
+        digest(
+            meaningfulTokens(syntax)
+                + declarations(rule.patterns(), through)
+                + unmonitored.tokens());
     String shared =
         rule.whenTokens() + (history == null ? "" : "\n" + source.tokens(syntax.history()));
     List<Selector> sharedSelectors = new ArrayList<>(when);
@@ -129,7 +134,12 @@ final class RuleBlockCompiler {
         Stream.concat(shared.stream(), clause.selectors().stream())
             .flatMap(selector -> selector.alternatives().stream())
             .toList();
-    return digest(sharedTokens + "\n" + clause.tokens() + declarations(patterns, clause.through()) + unmonitored.tokens());
+    return digest(
+        sharedTokens
+            + "\n"
+            + clause.tokens()
+            + declarations(patterns, clause.through())
+            + unmonitored.tokens());
   }
 
   private void when(RuleBlockContext syntax) {

@@ -36,7 +36,8 @@ public record Unmonitored(List<String> topics, boolean calls, boolean journal) {
     var allTopics = new TreeSet<>(topics);
     boolean anyCalls = calls;
     boolean anyJournal = journal;
-    List<CrossingContext> all = declarations.stream().flatMap(it -> it.crossing().stream()).toList();
+    List<CrossingContext> all =
+        declarations.stream().flatMap(it -> it.crossing().stream()).toList();
     for (CrossingContext crossing : source.atMost(Limits.FIELDS, "unmonitored crossings", all)) {
       String word = crossing.word().getText();
       String name = crossing.STRING() == null ? null : Literals.text(crossing.STRING().getText());
@@ -48,7 +49,8 @@ public record Unmonitored(List<String> topics, boolean calls, boolean journal) {
         anyJournal = true;
       } else {
         source.problem(
-            crossing, "after 'unmonitored' come: topic \"NAME\", topic \"START*\", calls or journal");
+            crossing,
+            "after 'unmonitored' come: topic \"NAME\", topic \"START*\", calls or journal");
       }
     }
     return new Unmonitored(List.copyOf(allTopics), anyCalls, anyJournal);

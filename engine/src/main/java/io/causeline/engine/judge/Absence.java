@@ -1,7 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.order.UnmonitoredEnds;
-import io.causeline.rules.Unmonitored;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
@@ -11,6 +9,7 @@ import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Persisted;
 import io.causeline.engine.order.Recoveries;
+import io.causeline.engine.order.UnmonitoredEnds;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
@@ -19,6 +18,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Relation;
+import io.causeline.rules.Unmonitored;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
@@ -103,8 +103,10 @@ final class Absence {
             trial.code(Trial.NoteKind.NO_UNMONITORED_END, subject),
             () ->
                 relation.backward()
-                    ? UnmonitoredEnds.noneBefore(key.graph(), declared, row.id(cell), relation, from, to)
-                    : UnmonitoredEnds.noneAfter(key.graph(), declared, row.id(cell), relation, from, to));
+                    ? UnmonitoredEnds.noneBefore(
+                        key.graph(), declared, row.id(cell), relation, from, to)
+                    : UnmonitoredEnds.noneAfter(
+                        key.graph(), declared, row.id(cell), relation, from, to));
   }
 
   /** The same for an open window that forbids an event, if its gap cannot wait until it closes. */
@@ -200,7 +202,8 @@ final class Absence {
         && mayMeetUnmonitored(trial, pair, later, Relation.PRECEDED_BY, from, to)
         && mayMeetUnmonitored(trial, pair + 1, earlier, Relation.FOLLOWED_BY, from, to)) {
       return Doubt.UNMONITORED_END;
-    } else if (!key.coverage.anyNodeLostEvents(Objects.requireNonNull(trial.check.unless), from, to)) {
+    } else if (!key.coverage.anyNodeLostEvents(
+        Objects.requireNonNull(trial.check.unless), from, to)) {
       return null;
     }
     Doubt back = wayFromLostNode(trial, pair, later, Relation.PRECEDED_BY, from, to);

@@ -340,7 +340,9 @@ public final class Coverage {
    * @param byRecoveries whether a journal's writes and recoveries count
    */
   public boolean mayHaveCrossed(boolean inwards, boolean byRecoveries, long from, long to) {
-    return (inwards ? known.crossings.wasAnyRead(from, to) : known.crossings.wasAnyWritten(from, to))
+    return (inwards
+            ? known.crossings.wasAnyRead(from, to)
+            : known.crossings.wasAnyWritten(from, to))
         || (byRecoveries && known.journals.wasUsedSince(from));
   }
 

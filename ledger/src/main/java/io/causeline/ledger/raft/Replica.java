@@ -1,6 +1,5 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.store.Unmerged;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
@@ -13,6 +12,7 @@ import io.causeline.ledger.store.Command;
 import io.causeline.ledger.store.DataFolder;
 import io.causeline.ledger.store.Position;
 import io.causeline.ledger.store.Store;
+import io.causeline.ledger.store.Unmerged;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;

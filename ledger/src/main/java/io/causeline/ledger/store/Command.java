@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.wire.ContainerRun;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -20,6 +19,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerNews;
 import io.causeline.report.ViolatedTrigger;
+import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import io.causeline.wire.Sighting;
 import java.util.List;

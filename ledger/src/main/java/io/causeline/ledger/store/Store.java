@@ -1,8 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.Report;
-import java.util.Objects;
-import java.util.function.Consumer;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.OverloadGap;
@@ -14,6 +11,7 @@ import io.causeline.ledger.membership.Proposal;
 import io.causeline.ledger.membership.Voter;
 import io.causeline.ledger.store.Head.Outcome;
 import io.causeline.ledger.store.Head.Receipt;
+import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Release;
 import java.io.IOException;
@@ -22,8 +20,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +147,8 @@ public final class Store implements AutoCloseable {
               Layout.sortable(sequence + 1),
               (change, id) -> {
                 var stored =
-                    reading.get(Layout.report(Codec.read(id, String.class)), Layout.StoredReport.class);
+                    reading.get(
+                        Layout.report(Codec.read(id, String.class)), Layout.StoredReport.class);
                 consumer.accept(Objects.requireNonNull(stored).asPacked().unpack());
                 return true;
               });

@@ -44,9 +44,7 @@ class StandInsTest {
     join("neighbour", "uid/sidecar boot 6000");
     assertThat(states()).containsExactly(LIVE, LIVE, LIVE);
     var gaps = store.query(it -> it.gapsAfter(0, 9));
-    assertThat(gaps)
-        .map(change -> Times.micros(change.value().from()))
-        .containsExactly(begunAt);
+    assertThat(gaps).map(change -> Times.micros(change.value().from())).containsExactly(begunAt);
 
     join("own", "uid/app boot 6000");
 

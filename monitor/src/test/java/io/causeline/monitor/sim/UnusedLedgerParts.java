@@ -1,6 +1,5 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.wire.ContainerRun;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
@@ -14,6 +13,7 @@ import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import java.util.List;
 import java.util.Map;

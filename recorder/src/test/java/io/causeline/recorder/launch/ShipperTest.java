@@ -1,6 +1,5 @@
 package io.causeline.recorder.launch;
 
-import io.causeline.recorder.RecorderConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.ActorState;
@@ -8,6 +7,7 @@ import io.causeline.recorder.Await;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.MockMonitor;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.doubles.Transcript.Entry;
 import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.shipper.recovery.RingFolders;
