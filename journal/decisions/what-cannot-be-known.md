@@ -20,3 +20,18 @@ Only a later answer tells them apart. [Batches wait for one](times-bounded-from-
 [What the clocks cannot tell](what-clocks-cannot-tell.md) has the options that were not built.
 
 [A buffered envelope](../bugs/actors/envelope-opaque.md) (envelope-proxy) has its two runs in its own entry.
+## Folders that are all rolled back (all-rolled-back)
+The monitors stop at 10:00, and their folders are copied.
+| | One run | The other |
+|---|---|---|
+| Then | They run on, store a report, and stop. Every JVM exits. The copies are put back | They stay off. Every JVM that ran has ended unheard |
+| At 11:00 | They start | They start |
+| They should | Refuse to serve, since an acknowledged report is gone | Serve with no operator, as after any power loss |
+At 11:00 each monitor has the same bytes on its disk and the same clock, and no agent is left to ask. All that could differ lies outside those machines.
+| Way out | Why not |
+|---|---|
+| Ask for the operator's word after every restart of all five, as `monitors init` does for empty disks | A power loss at night would then stop all checking until morning. That common fault would pay for a rare one that an operator causes |
+| Let agents remember the ledger's position | It works only while one runs on, and one wrong agent could stop a sound cluster. Such an agent already joins anew, under a gap |
+| A counter in an outside store | It makes each start depend on a service that Causeline does not otherwise need |
+Both runs give the hour a gap, so the second promise holds. If only a minority is rolled back, the others have the report, and nothing is lost.
+A JVM with neither a spool folder nor a witness has [its own two runs](../bugs/recovery/noted-6-no-trace.md), and [so has skew-6-fast](what-clocks-cannot-tell.md) where no witness runs.

@@ -38,3 +38,5 @@ A report has the distance of its latest change, not of its events' time. Once cl
 
 The old test asked `ClusterClock` itself to come back, and gave it no wall clock to come back to. `lab/finds/run oracle-1-adrift` now steps the clocks of real monitors and reads what the command prints.
 `WallClocksTest` covers the store.
+
+That find caught the first version, which read `Machine.wallClock`. Once a node runs, that adds the kept offset to cluster time, so the distance fell back to 0 just when there were reports.

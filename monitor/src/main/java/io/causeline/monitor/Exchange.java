@@ -132,7 +132,7 @@ public final class Exchange {
   }
 
   private long wallClockAheadMillis() {
-    return (machine.wallClock() - clock.now()) / 1_000;
+    return (machine.systemClock() - clock.now()) / 1_000;
   }
 
   private void compareWallClocks(boolean leads) {

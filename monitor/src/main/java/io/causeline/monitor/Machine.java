@@ -21,6 +21,11 @@ public interface Machine {
   /** Microseconds since 1970, as near to the cluster's time as this machine alone can tell. */
   long wallClock();
 
+  /** The same as the machine's own clock has it, steps and all. It is only for display. */
+  default long systemClock() {
+    return wallClock();
+  }
+
   /** The one thread on which all messages arrive. */
   Executor exchangeThread();
 

@@ -108,6 +108,11 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   @Override
+  public long systemClock() {
+    return wallClockMicros();
+  }
+
+  @Override
   public long wallClock() {
     return wallClock.getAsLong();
   }
