@@ -1,5 +1,6 @@
 package io.causeline.engine.chain;
 
+import java.util.function.LongPredicate;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.FieldPattern;
@@ -32,6 +33,10 @@ public final class Flow {
   private final Set<String> fields = new HashSet<>();
 
   private final LongSet needed = new LongOpenHashSet();
+  private LongPredicate neededToo = record -> false;
+
+  /** The records that have had a wait shown only because the verdict rests on them. */
+  public final LongSet neededByWaits = new LongOpenHashSet(0);
 
   public Flow(Rule rule, @Nullable Object[] bindings) {
     int count = Math.min(rule.whenVariableCount(), bindings.length);
@@ -61,10 +66,21 @@ public final class Flow {
     needed.add(record);
   }
 
+  /** Says that it rests on all that pass a test. */
+  public void needsToo(LongPredicate records) {
+    neededToo = records;
+  }
+
   Owner ownerOf(Vertex record) {
-    if (needed.contains(record.id) || (record.causeIndex == 0 && needed.contains(record.cause))) {
+    Owner owner = ownerByValues(record);
+    if (owner != Owner.THIS && (needed.contains(record.id) || (record.causeIndex == 0 && needed.contains(record.cause)) || neededToo.test(record.id))) {
+      neededByWaits.add(record.id);
       return Owner.THIS;
     }
+    return owner;
+  }
+
+  private Owner ownerByValues(Vertex record) {
     Owner owner = Owner.UNKNOWN;
     @Nullable Object[] read = record.values();
     for (int field = 1; field < read.length; field++) {

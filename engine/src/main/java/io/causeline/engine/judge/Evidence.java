@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.state.Notes;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.chain.Standings;
@@ -195,6 +196,7 @@ final class Evidence {
     List<LongArrayList> sequence = ways.ofSequence(trial);
     flow = new Flow(check.rule, trial.bindings);
     flow.needs(trial.record);
+    flow.needsToo(record -> row.notes.get(neededCode(trial, record)) != Notes.ABSENT);
     // A report that grows is given only its new matches, but must keep the waits that it had.
     for (int cell : clause.needsMatch() ? matches(trial, ruling) : matches) {
       flow.needs(row.id(cell));
@@ -253,6 +255,10 @@ final class Evidence {
     }
     undecidedAt = graph.takeUndecidedInChain();
     chain.require(undecidedAt == 0);
+    if (clause.needsMatch()) {
+      // A later look may find other paths, and a new match's fork lies in the chain that is stored.
+      flow.neededByWaits.forEach((long record) -> row.notes.put(trial.record, neededCode(trial, record), 0));
+    }
     return new Report(
         id,
         check.rule.name(),
@@ -260,7 +266,7 @@ final class Evidence {
         clause.text(),
         Summary.of(
             trigger, clause, matched, ruling.steps != null && ruling.steps.closes(check), violated),
-        named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().toList()),
+        named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().filter(at -> !trial.unsureVariables.contains(at)).toList()),
         trigger.id(),
         matched.stream().map(Event::id).toList(),
         clause.needsMatch() ? clause.target().text() : null,
@@ -279,6 +285,10 @@ final class Evidence {
         check.rule.clauseFingerprints().get(clause.number() - 1),
         null,
         0);
+  }
+
+  private static long neededCode(Trial trial, long record) {
+    return trial.code(Trial.NoteKind.NEEDED_BY_CHAIN, Keys.combine(trial.valuesCode(), record));
   }
 
   /** A stored report gains only later matches, so it cannot do without these. */

@@ -39,6 +39,9 @@ final class Trial {
   /** Why the events of its sequence may not be in order, so that it would be no trigger. */
   @Nullable Doubt sequenceDoubt;
 
+  /** The variables whose values its suspect leaves out, since they may be others. */
+  List<Integer> unsureVariables = List.of();
+
   /** Whether a step of its actor is already sure to wake its key. */
   boolean watched;
 
@@ -114,6 +117,7 @@ final class Trial {
     NO_WAY_TO_LOST_NODE,
     ONLY_RELATED,
     NO_WRITE_THROUGH,
-    NO_UNMONITORED_END
+    NO_UNMONITORED_END,
+    NEEDED_BY_CHAIN
   }
 }

@@ -1,5 +1,7 @@
 package io.causeline.engine.judge;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
@@ -95,7 +97,15 @@ final class Trials {
     return unordered.values();
   }
 
-  /** The same for those that are surely out of order. */
+  /** The variables in which one of those differs from another. */
+  List<Integer> unsureVariables(Trial one) {
+    return IntStream.range(0, one.check.rule.whenVariableCount())
+        .filter(at -> unordered().stream().anyMatch(other -> !Objects.equals(other.bindings[at], one.bindings[at])))
+        .boxed()
+        .toList();
+  }
+
+  /** As {@link #unordered}, for those that are surely out of order. */
   Collection<Trial> refuted() {
     return refuted.values();
   }

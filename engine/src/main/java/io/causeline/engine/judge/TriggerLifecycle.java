@@ -630,6 +630,10 @@ final class TriggerLifecycle {
     }
     long at = settledAt(trial, partner);
     IntArrayList matches = matches(trial, partner);
+    if (partner != Row.NO_CELL && trial.sequenceDoubt != null) {
+      // A pair has one id, so its one suspect stands for every set of values.
+      trial.unsureVariables = trials.unsureVariables(trial);
+    }
     Report suspect = evidence.report(id, trial, ruling, matches, at);
     row.notes.put(trial.record, code, 0);
     if (suspect == null) {

@@ -56,6 +56,8 @@ final class SearchCrossings {
   /** Whether the read of an unsure link may soon turn out to be another write's. */
   private boolean awaitsPlacing;
 
+  private boolean entranceAwaitsPlacing;
+
   /** Why a path is only possible. It is null until {@link #guess} has been called. */
   @Nullable Doubt doubt;
 
@@ -162,6 +164,7 @@ final class SearchCrossings {
     if (positions.isEntrance(read.fields)) {
       latestEntrance = Math.max(latestEntrance, read.visit.record.clock);
       lacksWrites |= sources.partial();
+      entranceAwaitsPlacing |= positions.awaitsPlacing(read.fields);
     }
   }
 
@@ -287,11 +290,9 @@ final class SearchCrossings {
     return !unsureLinks.isEmpty() || !unlinked.isEmpty() || mayHaveLostWrite();
   }
 
-  /** Whether an entrance fits a write that may soon have a position. It throws while it waits. */
+  /** Whether an entrance's write may soon have a position. That write may be older than this time. */
   boolean mayLearnWrite() {
-    return side(unlinked, false)
-        .flatMap(entrance -> exits.partnersOf(entrance.fields).stream())
-        .anyMatch(exit -> exits.doubtOf(exit) == Doubt.UNDECIDED);
+    return entranceAwaitsPlacing;
   }
 
   /** Whether {@link #guess} may have left out a link. */

@@ -1,5 +1,6 @@
 package io.causeline.verifier;
 
+import java.util.stream.IntStream;
 import io.causeline.report.Report;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
@@ -60,7 +61,8 @@ final class ChainDuties {
     trigger = inquiry.trigger.event();
   }
 
-  List<String> lacking(Breach breach) {
+  /** {@code statedAt} is when the report says that it was settled. */
+  List<String> lacking(Breach breach, long statedAt) {
     Clause clause = inquiry.plan.clause();
     IntSet causes = requireCauses(trigger, run.time(trigger));
     if (clause.isNever()) {
@@ -73,7 +75,7 @@ final class ChainDuties {
       requireUnordered(causes);
     } else if (breach.certain()) {
       requireWayToActor(breach.settledAt());
-      requireLate(breach.settledAt());
+      requireLate(breach.settledAt(), statedAt);
     }
     return lacking;
   }
@@ -146,9 +148,14 @@ final class ChainDuties {
         run.time(trigger),
         "a matching event that is not ordered before the trigger");
     requireCounted();
-    if (shown.length > 2 * MATCHES_SHOWN) {
+    if (shown.length > 2 * MATCHES_SHOWN && shown.length > (hasExit() ? 3 : 2) * MATCHES_SHOWN) {
       lacking.add("it shows " + shown.length + " matches that are not ordered before the trigger");
     }
+  }
+
+  /** The monitors then cannot tell which matches are ordered, and show the nearest of both sorts. */
+  private boolean hasExit() {
+    return IntStream.range(0, run.size).anyMatch(run::isExit);
   }
 
   /** Too few counted, and the chain must show each of them. */
@@ -223,10 +230,13 @@ final class ChainDuties {
         && causes.intStream().allMatch(cause -> run.kind(cause) == EventKind.THREAD);
   }
 
-  private void requireLate(long settledAt) {
+  /** Where namesakes have no one count of steps, the count of any may close the window. */
+  private void requireLate(long settledAt, long statedAt) {
+    StepWindow steps = inquiry.window.steps;
+    boolean closedEarly = steps != null && steps.mayCloseBy(statedAt + desk.tolerance());
     requireNearest(
         settledAt,
-        settledAt + GROWTH_MICROS - desk.tolerance(),
+        (closedEarly ? Math.min(statedAt, settledAt) : settledAt) + GROWTH_MICROS - desk.tolerance(),
         event -> inquiry.window.contains(event) != Answer.YES || !inquiry.mayCount(event),
         settledAt,
         "a matching event that came late");

@@ -1,5 +1,7 @@
 package io.causeline.verifier;
 
+import io.causeline.report.Times;
+import io.causeline.rules.Relation;
 import io.causeline.report.Report;
 import io.causeline.rules.Rule;
 import io.causeline.verifier.Inquiry.Breach;
@@ -42,7 +44,7 @@ final class ReportAudit {
     placement = newPlacement();
     for (int event : placement.options(report.trigger())) {
       for (Trigger trigger : triggers.at(event, desk)) {
-        if (hasBindingsOf(plan.rule(), trigger)) {
+        if (hasBindingsOf(plan, trigger)) {
           addReadings(new Inquiry(plan, trigger, desk));
         }
       }
@@ -124,7 +126,7 @@ final class ReportAudit {
         new Explanations(report, chain, owed, new Descriptions(desk, timeline.clusterAhead))
             .faults());
     new ChainDuties(report, chain, inquiry, desk, owed, timeline::mayBeLost)
-        .lacking(reading.breach).stream()
+        .lacking(reading.breach, Times.micros(report.settledAt()) - timeline.clusterAhead).stream()
             .findFirst()
             .ifPresent(lack -> faults.add(new Fault(Failure.SHORT_CHAIN, lack)));
     return faults;
@@ -164,11 +166,14 @@ final class ReportAudit {
     }
   }
 
-  private boolean hasBindingsOf(Rule rule, Trigger trigger) {
+  private boolean hasBindingsOf(ClausePlan plan, Trigger trigger) {
+    Rule rule = plan.rule();
+    // A race's one suspect leaves out the values that a loss has put in doubt.
+    boolean mayLackSome = report.hangsOn() != null && plan.clause().relation() == Relation.CONCURRENT_WITH && rule.when().size() > 1;
     for (int variable = 0; variable < rule.whenVariableCount(); variable++) {
       Object stated = report.bindings().get(rule.variables().get(variable));
       Object value = trigger.bindings()[variable];
-      if (stated == null ? value != null : !desk.hashes().logged(stated).equals(value)) {
+      if (stated == null ? value != null && !mayLackSome : !desk.hashes().logged(stated).equals(value)) {
         return false;
       }
     }
