@@ -15,6 +15,11 @@ class RareCasesTest {
     "166010001265, a late pass takes over while it still has a stop",
     "4301261, a node falls silent in time that is put aside",
     "7180100001391, the count of steps for one of a trigger's values waits for a write",
+    "190000000161, a read's write is older than the window and has no position yet",
+    "3800030785, a report grows after a search has found another path",
+    "196100000184, a loss leaves a race several sets of values",
+    "12400003823, one of two twins closes a window of steps",
+    "140010059774, calls leave the order of the nearest matches unknown",
     "167015002547, an early read has a lower clock than its write"
   })
   void passes(long seed, String what) {
