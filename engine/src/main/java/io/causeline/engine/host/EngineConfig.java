@@ -1,5 +1,6 @@
 package io.causeline.engine.host;
 
+import java.util.function.ObjLongConsumer;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
@@ -82,6 +83,9 @@ public final class EngineConfig {
 
   /** By node, about how far its records in the log reach. */
   public IntToLongFunction heardThrough = node -> Long.MAX_VALUE;
+
+  /** Hears the rule and the time of each trigger that is given up. A gap may span others too. */
+  public ObjLongConsumer<String> onUnchecked = (rule, clock) -> {};
 
   public WorkGuard guard = WorkGuard.NONE;
 

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import java.util.function.ObjLongConsumer;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -157,10 +158,13 @@ public final class ClauseAllowances {
     }
   }
 
+  final ObjLongConsumer<String> onUnchecked;
+
   public ClauseAllowances(EngineConfig config) {
     busyKeyEvents = config.busyKeyEvents;
     misses = new WitnessMisses(config.missesTolerated);
     judgesQuickly = config.judgesQuickly;
+    onUnchecked = config.onUnchecked;
     stopwatch = config.stopwatch;
     searchRoom = new SearchRoom(config.chainBytesMax);
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));

@@ -668,6 +668,7 @@ final class TriggerLifecycle {
               suspect,
               suspect == null && suspicion.isOutdated(culprit, trial) ? null : culprit,
               isNews ? Long.MAX_VALUE : key.moment.frontier()));
+      limits.onUnchecked.accept(trial.check.rule.name(), trial.clock);
       change(trial.check, trial.use, TriggerState.Change.DOUBTED);
     }
   }

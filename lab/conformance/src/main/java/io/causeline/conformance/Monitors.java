@@ -53,6 +53,7 @@ final class Monitors {
           Twist.NEIGHBOUR_DEATH);
 
   final Ledger ledger = new Ledger();
+  final GivenUp givenUp = new GivenUp();
   Consumer<Monitors> afterTurn = monitors -> {};
 
   final Agents agents;
@@ -106,6 +107,7 @@ final class Monitors {
     monitors = dice.pick(1, 2, 3, 3, 5);
     EngineConfig config = config(tickMicros);
     config.judgesQuickly = judgesQuickly;
+    config.onUnchecked = givenUp::add;
     engine = new Engine(config, monitors);
     network = new Network(twists, dice, agents.end);
     engine.useNetwork(network);
