@@ -257,7 +257,7 @@ final class Evidence {
     chain.require(undecidedAt == 0);
     if (clause.needsMatch()) {
       // A later look may find other paths, and a new match's fork lies in the chain that is stored.
-      flow.neededByWaits.forEach((long record) -> row.notes.put(trial.record, neededCode(trial, record), 0));
+      flow.neededByWaits.longStream().forEach(record -> row.notes.put(trial.record, neededCode(trial, record), 0));
     }
     return new Report(
         id,
