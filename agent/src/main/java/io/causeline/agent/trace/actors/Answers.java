@@ -154,7 +154,7 @@ public final class Answers {
       if (traced.role == Role.BACKOFF || FrameworkRole.asksForChildren(frame.payload)) {
         new Gone.Children(Ending.children(traced)).record(context, true);
       } else if (FrameworkRole.asksForRecipients(frame.payload) && Ending.hasHeardOfEnd(traced)) {
-        new Gone.Unknown().record(context, true);
+        Ending.heardOf(traced).record(context, true);
       }
       return;
     }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
@@ -30,8 +31,8 @@ public final class Ending {
   private long requestRecord = Stamp.NONE;
   private long requestTick = Stamps.NO_PAST;
 
-  /** Whether a death notice or gossip has told of any end, a child's or not. */
-  private boolean hasHeardOfEnd;
+  /** An unknown past as of the last notice or gossip that told of any end, a child's or not. */
+  private long endsHeardOf = Stamp.NONE;
 
   private Ending() {}
 
@@ -60,7 +61,7 @@ public final class Ending {
 
   static void hearOfEnd(@Nullable TracedActor relay) {
     if (relay != null) {
-      of(relay).hasHeardOfEnd = true;
+      of(relay).endsHeardOf = Node.recorder().unknownNow();
     }
   }
 
@@ -139,7 +140,12 @@ public final class Ending {
 
   /** Only for a relay with {@linkplain Misses#formerRecipientsOf recipients}. */
   static boolean hasHeardOfEnd(TracedActor relay) {
-    return relay.ending != null && relay.ending.hasHeardOfEnd;
+    return relay.ending != null && relay.ending.endsHeardOf != Stamp.NONE;
+  }
+
+  /** Whoever such a relay has heard to be gone. */
+  static Gone heardOf(TracedActor relay) {
+    return new Gone.Unknown(of(relay).endsHeardOf);
   }
 
   private static boolean needsPast(TracedActor traced) {

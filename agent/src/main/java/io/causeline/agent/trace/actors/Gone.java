@@ -47,10 +47,10 @@ sealed interface Gone {
   }
 
   /** Whoever a relay has heard to be gone. It keeps no past, so that is unknown. */
-  record Unknown() implements Gone {
+  record Unknown(long past) implements Gone {
     @Override
     public void record(Context context, boolean byRelay) {
-      Node.recorder().waited(context, BuiltIn.COMPLETIONS, Stamp.UNKNOWN, 0);
+      Node.recorder().waited(context, BuiltIn.COMPLETIONS, past, 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.wire.Stamp;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
@@ -28,7 +29,7 @@ public final class Misses {
     return relay != null
             && !relay.recorded
             && Framework.startsWithAny(Framework.nameOf(relay.frameworkClass), WITH_RECIPIENTS)
-        ? new Gone.Unknown()
+        ? new Gone.Unknown(Stamp.UNKNOWN)
         : null;
   }
 

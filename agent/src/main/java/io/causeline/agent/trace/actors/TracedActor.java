@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
@@ -167,7 +168,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     } else {
       spawning.send(BuiltIn.SPAWN, this);
     }
-    spawnRecord = record;
+    spawnRecord = Stamps.dated(record, tick);
     spawnTick = tick;
   }
 
