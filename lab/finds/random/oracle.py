@@ -41,6 +41,8 @@ RULES = {
     "hnpre": (UNTIL, "A sends X", "must not be preceded by C receives Z"),
     "hfol": (UNTIL, "C receives X", "must be followed by any receives Y"),
 }
+# With no history, their sequence may have begun in any earlier loss.
+ENDLESS = {"seq", "seq-b"}
 # Seconds by which the log's times and the agent's may differ.
 SLACK = 0.12
 
@@ -426,7 +428,10 @@ def check_healing(record, unreported, timeline, broken, figures):
         "a gap after the faults": [
             (round(gap["_from"] - ORIGIN, 1), gap["rules"], gap["reason"], gap["_keys"])
             for *_, (_, _, gap) in record["gaps"].values()
-            if gap["_from"] < until and gap["_to"] >= since and gap["cause"] != "close-call"
+            if gap["_from"] < until
+            and gap["_to"] >= since
+            and gap["cause"] != "close-call"
+            and not set(gap["rules"]) <= ENDLESS
         ],
     }
     broken.update({name: cases for name, cases in found.items() if cases})
