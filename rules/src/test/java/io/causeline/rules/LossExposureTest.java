@@ -37,6 +37,13 @@ class LossExposureTest {
   }
 
   @Test
+  void aSequenceGetsANoteUnlessItHasAHistory() throws RuleException {
+    String rule = "never any sends Go(id: s) then any sends Ack(id: s)";
+    assertThat(notes(rule)).singleElement().asString().contains("'history from'");
+    assertThat(notes(HISTORY + rule)).isEmpty();
+  }
+
+  @Test
   void theFormThatLooksBackFromTheEndCompilesAndGetsNoNote() throws RuleException {
     String note =
         notes(
