@@ -169,8 +169,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
               suspect -> verdicts.stream().noneMatch(it -> isOpenMatchOf(suspect, it, tolerance)))
           .forEach(suspect -> faults.add("still a suspect: " + suspect.id()));
     }
+    List<Gap> gaps = claims.gaps();
     List<Verdict> own =
-        verdicts.stream().filter(it -> !monitors.givenUp.onlyLiesBetween(it, 2L * agents.clockError)).toList();
+        verdicts.stream().filter(it -> !monitors.givenUp.onlyLiesBetween(it, gaps, 2L * agents.clockError)).toList();
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(own).ifPresent(faults::add);
     LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts).ifPresent(faults::add);
     claims.gaps().stream()

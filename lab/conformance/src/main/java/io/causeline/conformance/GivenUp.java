@@ -1,5 +1,8 @@
 package io.causeline.conformance;
 
+import java.util.List;
+import io.causeline.report.Times;
+import io.causeline.report.Gap;
 import io.causeline.verifier.Verdict;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,19 +20,28 @@ final class GivenUp {
   }
 
   /**
-   * Whether a trigger was decided, and is under a gap only because that lists keys and a span. One
-   * gap takes a second's triggers, so it also covers those of their keys that lie between them.
+   * Whether a trigger was decided, and is under a gap only because that names keys and a span.
+   * Triggers within a second share a gap, which so covers those of their keys that lie between.
    */
-  synchronized boolean onlyLiesBetween(Verdict verdict, long tolerance) {
+  synchronized boolean onlyLiesBetween(Verdict verdict, List<Gap> gaps, long tolerance) {
     NavigableSet<Long> times = timesByRule.getOrDefault(verdict.rule(), new TreeSet<>());
     long at = verdict.micros();
     Long before = times.floor(at + tolerance);
     Long after = times.higher(at + tolerance);
-    return verdict instanceof Verdict.Unchecked covered
-        && covered.listedByKey()
+    return verdict instanceof Verdict.Unchecked
         && before != null
         && after != null
         && before < at - tolerance
-        && before / SECOND == after / SECOND;
+        && after - before <= SECOND
+        && gaps.stream().noneMatch(gap -> coversAllKeys(gap, verdict));
+  }
+
+  private static boolean coversAllKeys(Gap gap, Verdict verdict) {
+    return gap.keys() == null
+        && gap.keyRanges() == null
+        && gap.rules().contains(verdict.rule())
+        && (gap.nodes() == null || gap.nodes().contains(verdict.node()))
+        && Times.micros(gap.from()) <= verdict.micros()
+        && (gap.to() == null || verdict.micros() <= Times.micros(gap.to()));
   }
 }
