@@ -4,7 +4,7 @@
 |---|---|---|
 | seed-140010066681, 140030043566, 140030078687 | A question about a freed name shares 50,000 records among its slices. From time 0, or over hours, each had a share of one. The first guess, a hand-off, was wrong | Fixed. Time counts from the first join, and a share is at least 4 |
 | 150010003715, 150010070771, 150020026630 | A count of steps that waits for a write no longer watches its actor. It then began again at its last count, hours ago, which had expired | Fixed. It notes the quiet time first |
-| unrelated-rare | A read's write was a little older than the window, and so was not looked for. Beside a loss the read passed for that of a lost write | Fixed for 7 of the 20 seeds that were tried, and for the find's first. Of the rest, two that were traced still had a read with no sure write. The find has one of those now |
+| unrelated-rare | A read's write was a little older than the window, and so was not looked for. Beside a loss the read passed for that of a lost write | Fixed for 7 of the 20 seeds that were tried, and for the find's first. Of the rest, two that were traced still had a read with no sure write. [The rest](unrelated-rare.md) had other causes |
 | seed-140030007698, 150010075194 | A verdict waited for a write's position, and then a silent node held the slices up for 5 s. A real leader states a gap at 8.5 s. The test had a stand-in for that beside slow steps, but not beside writes | The test was wrong. The stand-in now covers writes too, but only in a turn in which a live node is over 2 s behind. The case has not been run on real monitors |
 | 4301261 | A node fell silent in time that was put aside, so the hole was noted only from the skip's end. A late pass went that far without the node, and became the copy. Its records were then never checked late | Fixed. Such a pass does not become the copy |
 | seed-3800012128 | The same beginning. By our reading the pass then goes on and takes over, with the hole in it | Open. It would have to start again when the hole closes |

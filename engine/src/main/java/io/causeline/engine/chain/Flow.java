@@ -1,6 +1,5 @@
 package io.causeline.engine.chain;
 
-import java.util.function.LongPredicate;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.FieldPattern;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one report is about, which tells its own work from the other work of a thread. */
@@ -73,7 +73,10 @@ public final class Flow {
 
   Owner ownerOf(Vertex record) {
     Owner owner = ownerByValues(record);
-    if (owner != Owner.THIS && (needed.contains(record.id) || (record.causeIndex == 0 && needed.contains(record.cause)) || neededToo.test(record.id))) {
+    if (owner != Owner.THIS
+        && (needed.contains(record.id)
+            || (record.causeIndex == 0 && needed.contains(record.cause))
+            || neededToo.test(record.id))) {
       neededByWaits.add(record.id);
       return Owner.THIS;
     }

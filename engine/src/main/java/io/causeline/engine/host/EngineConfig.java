@@ -1,11 +1,11 @@
 package io.causeline.engine.host;
 
-import java.util.function.ObjLongConsumer;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 
 /** An engine's limits and resources. An engine reads them once, when it is made. */
 public final class EngineConfig {

@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import java.util.function.ObjLongConsumer;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -12,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 
 /**
  * What each clause may say on one monitor. Threads share these, and may overspend them a little.

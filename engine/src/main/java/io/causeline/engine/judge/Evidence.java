@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.state.Notes;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.chain.Standings;
@@ -15,6 +14,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
@@ -257,7 +257,9 @@ final class Evidence {
     chain.require(undecidedAt == 0);
     if (clause.needsMatch()) {
       // A later look may find other paths, and a new match's fork lies in the chain that is stored.
-      flow.neededByWaits.longStream().forEach(record -> row.notes.put(trial.record, neededCode(trial, record), 0));
+      flow.neededByWaits
+          .longStream()
+          .forEach(record -> row.notes.put(trial.record, neededCode(trial, record), 0));
     }
     return new Report(
         id,
@@ -266,7 +268,12 @@ final class Evidence {
         clause.text(),
         Summary.of(
             trigger, clause, matched, ruling.steps != null && ruling.steps.closes(check), violated),
-        named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().filter(at -> !trial.unsureVariables.contains(at)).toList()),
+        named(
+            trial,
+            IntStream.range(0, check.rule.whenVariableCount())
+                .boxed()
+                .filter(at -> !trial.unsureVariables.contains(at))
+                .toList()),
         trigger.id(),
         matched.stream().map(Event::id).toList(),
         clause.needsMatch() ? clause.target().text() : null,

@@ -1,7 +1,5 @@
 package io.causeline.engine.judge;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
@@ -19,8 +17,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the values of the {@code when} variables with which an event is a trigger. */
@@ -100,7 +100,10 @@ final class Trials {
   /** The variables in which one of those differs from another. */
   List<Integer> unsureVariables(Trial one) {
     return IntStream.range(0, one.check.rule.whenVariableCount())
-        .filter(at -> unordered().stream().anyMatch(other -> !Objects.equals(other.bindings[at], one.bindings[at])))
+        .filter(
+            at ->
+                unordered().stream()
+                    .anyMatch(other -> !Objects.equals(other.bindings[at], one.bindings[at])))
         .boxed()
         .toList();
   }

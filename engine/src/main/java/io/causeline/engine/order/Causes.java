@@ -131,6 +131,8 @@ public final class Causes {
       return Order.NO;
     } else if (crossings.doubt != null) {
       return Order.unknown(crossings.doubt);
+    } else if (crossings.mayHaveLostWrite() && crossings.mayLearnWrite()) {
+      return Order.unknown(Doubt.UNDECIDED);
     }
     boolean expired = graph.isOld(a.clock);
     return Order.unknown(

@@ -494,7 +494,7 @@ public final class Search {
     return !noPath
             && !(exhausted && mayEndWithNoWrite)
             && (exhausted || (crossed && !mayBeWhole && (!noLoss || lostWrite)))
-        ? Order.unknown(missing)
+        ? Order.unknown(lostWrite && crossings.mayLearnWrite() ? Doubt.UNDECIDED : missing)
         : null;
   }
 

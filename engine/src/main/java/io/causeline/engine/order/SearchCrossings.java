@@ -290,7 +290,9 @@ final class SearchCrossings {
     return !unsureLinks.isEmpty() || !unlinked.isEmpty() || mayHaveLostWrite();
   }
 
-  /** Whether an entrance's write may soon have a position. That write may be older than this time. */
+  /**
+   * Whether an entrance's write may soon have a position. That write may be older than this time.
+   */
   boolean mayLearnWrite() {
     return entranceAwaitsPlacing;
   }

@@ -1,10 +1,10 @@
 package io.causeline.conformance;
 
-import java.util.List;
-import io.causeline.report.Times;
 import io.causeline.report.Gap;
+import io.causeline.report.Times;
 import io.causeline.verifier.Verdict;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;

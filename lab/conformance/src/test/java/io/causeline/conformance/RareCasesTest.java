@@ -16,6 +16,7 @@ class RareCasesTest {
     "4301261, a node falls silent in time that is put aside",
     "7180100001391, the count of steps for one of a trigger's values waits for a write",
     "190000000213, a trigger that holds lies between two of its key that are unchecked",
+    "150020006303, a search meets a read whose write has no position yet",
     "190000000161, a read's write is older than the window and has no position yet",
     "3800030785, a report grows after a search has found another path",
     "196100000184, a loss leaves a race several sets of values",

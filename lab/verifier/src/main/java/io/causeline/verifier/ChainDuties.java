@@ -1,6 +1,5 @@
 package io.causeline.verifier;
 
-import java.util.stream.IntStream;
 import io.causeline.report.Report;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /** Works out what a true report's chain must hold, and says what it lacks. */
 final class ChainDuties {
@@ -153,7 +153,9 @@ final class ChainDuties {
     }
   }
 
-  /** The monitors then cannot tell which matches are ordered, and show the nearest of both sorts. */
+  /**
+   * The monitors then cannot tell which matches are ordered, and show the nearest of both sorts.
+   */
   private boolean hasExit() {
     return IntStream.range(0, run.size).anyMatch(run::isExit);
   }
@@ -236,7 +238,9 @@ final class ChainDuties {
     boolean closedEarly = steps != null && steps.mayCloseBy(statedAt + desk.tolerance());
     requireNearest(
         settledAt,
-        (closedEarly ? Math.min(statedAt, settledAt) : settledAt) + GROWTH_MICROS - desk.tolerance(),
+        (closedEarly ? Math.min(statedAt, settledAt) : settledAt)
+            + GROWTH_MICROS
+            - desk.tolerance(),
         event -> inquiry.window.contains(event) != Answer.YES || !inquiry.mayCount(event),
         settledAt,
         "a matching event that came late");

@@ -1,8 +1,8 @@
 package io.causeline.verifier;
 
+import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.Relation;
-import io.causeline.report.Report;
 import io.causeline.rules.Rule;
 import io.causeline.verifier.Inquiry.Breach;
 import java.util.ArrayList;
@@ -169,11 +169,16 @@ final class ReportAudit {
   private boolean hasBindingsOf(ClausePlan plan, Trigger trigger) {
     Rule rule = plan.rule();
     // A race's one suspect leaves out the values that a loss has put in doubt.
-    boolean mayLackSome = report.hangsOn() != null && plan.clause().relation() == Relation.CONCURRENT_WITH && rule.when().size() > 1;
+    boolean mayLackSome =
+        report.hangsOn() != null
+            && plan.clause().relation() == Relation.CONCURRENT_WITH
+            && rule.when().size() > 1;
     for (int variable = 0; variable < rule.whenVariableCount(); variable++) {
       Object stated = report.bindings().get(rule.variables().get(variable));
       Object value = trigger.bindings()[variable];
-      if (stated == null ? value != null && !mayLackSome : !desk.hashes().logged(stated).equals(value)) {
+      if (stated == null
+          ? value != null && !mayLackSome
+          : !desk.hashes().logged(stated).equals(value)) {
         return false;
       }
     }

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;

@@ -1,11 +1,11 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.wire.Stamp;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.wire.Stamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

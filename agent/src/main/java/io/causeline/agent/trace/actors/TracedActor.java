@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
