@@ -16,7 +16,11 @@ And once the JVM returns, or [its remains](noted-23-wrongly-gone.md) show that i
 
 **Tests.** `WronglyGoneTest`, seen failing, `RestoreTest` for the gap, and `lab/finds/run gale-1`.
 
-## A node that only receives (gale-1-one-way, open)
+## A node that only receives (gale-1-one-way)
 
 If the JVM sends nothing back, `must be followed by` is still reported for an event that it had, and the gap comes only with its return. The monitors have the same records as if it had died at the operator's word, and then the report is due.
 So no monitor can fix this. A member of a cluster is not such a JVM, since its gossip is recorded.
+
+So the report names the assumption `nodes gone`. It has it if its clause asks for a later event, and a node that was ended in a silence before the trigger is tied to the trigger's node and not cut off from it.
+A removed member is cut off, and a killed container whose records were shipped was not ended in a silence, so the usual deaths add nothing. The report still pages: otherwise one `nodes gone` would end all paging for such rules.
+The test that demanded no report at all now demands the assumption, and none on a report from before the silence.

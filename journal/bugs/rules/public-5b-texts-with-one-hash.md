@@ -1,11 +1,11 @@
-# public-5b, public-5c: texts that were made to share a hash are equal (open)
+# public-5b, public-5c: texts that were made to share a hash were equal
 
 **Found by** the review of [public-5's fix](public-5-broken-text.md). A search of 50 million gave two long texts with one abridged form.
 
 **A wrong guess.** We took it for a matter of long texts, which a stronger hash in `Texts` would mend. But the engine knows every key, short ones too, only by `Keys.code`, and tests `==` within a message by it.
 A search of 60 million gave seven pairs of 19 characters. On real processes, an `Ack` of one key hid the violation of the other, with no gap (public-5c).
 
-**No fix has landed.** It is not impossible, but each way that was weighed changes most of the engine.
+**In 0.7.0 no fix landed.** Each way that was weighed changes most of the engine.
 
 | Way | Why not |
 |---|---|
@@ -28,4 +28,25 @@ A search of 60 million gave seven pairs of 19 characters. On real processes, an 
 So it would trade a miss that needs made-up texts for false reports after an ordinary upgrade, and we dropped it. Rows cannot be migrated, since most do not hold their key's text.
 What is left to try is a secret for each newly installed rule, mixed into the key so that its partition stays. That spares checkpoints and gaps, but leaves old rules, `==` and entities' ids on the fixed code.
 
-**Tests.** `lab/finds/run public-5b public-5c`, which are expected to fail.
+## The fix: keep the code, and guard what rests on it
+
+The code has two jobs. It routes and indexes, where a collision costs nothing and stored data depends on it. And it stood for the value, where a collision is a wrong answer. Only the second needs a secret.
+
+| Where the code stood for the value | Now |
+|---|---|
+| A key's row | Its hash keeps the upper half, and so its partition. The lower half comes from a polynomial hash at a secret point, which the cluster's random id gives. One whole number is left as it was, since those never collide |
+| `==` between two fields of a message | The values are compared. A batch has each value once, so that is nearly always one comparison of words |
+| A literal | The same polynomial, with a secret of the process, since nothing is stored |
+| A long text in the agent | The abridged form gains 128 bits of SHA-256. `Keys.code` leaves them out, so rows, partitions and postings stay |
+
+**Found on the way.** A key of two whole numbers needed no search at all: every step of `Keys.combine` can be undone, so the second number can be worked out. Such keys are guarded too.
+
+**The upgrade.** The 20 false reports above came from rows that were made without the secret. So the secret begins only at a version of the rules in which every clause starts afresh, just as a new hash key does. A new cluster has it from its first rules.
+Restarting all clauses at the upgrade would have blinded every long window for a bug that needs made-up keys, and `store-3` demands that those survive.
+
+**Cost.** In a loop on one core of a busy machine, guarding a key took 16 ns for 7 characters and 30 ns for a UUID. `Keys.code` of that UUID took 66 ns in the same loop. It is paid for each matched event, and not for keys of one whole number.
+
+**What is left (public-5d).** An entity is known by the code of its kind and id, in the archives' indexes too. Two crafted ids pass for incarnations of one entity, which could order their events.
+The mend is a secret in `Keys.code` itself, with a second look-up in volumes from before it. It belongs with a new format of the archive.
+
+**Tests.** `lab/finds/run public-5b public-5c`, `CraftedKeysTest`, `SecretCodesTest` and `TextsTest`.

@@ -23,6 +23,7 @@ const ASSUMPTIONS = {
   "no outside order": "no outside order: nothing unseen, such as a database, ordered the events",
   "no unmonitored JVM":
     "no unmonitored JVM: none beyond a call, a topic or a journal had the missing event",
+  "nodes gone": "nodes gone: a silent node that was declared gone had really stopped",
   "single incarnation":
     "a single incarnation: the entity did not also run on a node whose records are missing",
 };

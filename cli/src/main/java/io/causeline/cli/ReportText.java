@@ -89,6 +89,8 @@ final class ReportText {
               + (report.noRootBetween() ? " in mid-flow" : "");
       case Report.NO_UNMONITORED_JVM ->
           "no unmonitored JVM: none beyond a call, a topic or a journal had the missing event";
+      case Report.NODES_GONE ->
+          "nodes gone: a silent node that was declared gone had really stopped";
       case Report.SINGLE_INCARNATION ->
           "a single incarnation: the entity did not also run on a node whose records are missing";
       default -> assumption;

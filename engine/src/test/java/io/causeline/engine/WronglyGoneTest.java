@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class WronglyGoneTest {
   private final Scene scene =
@@ -23,14 +24,15 @@ class WronglyGoneTest {
 
   WronglyGoneTest() throws RuleException {}
 
-  /** The open find gale-1-one-way. */
+  /** The monitors have the same records as if it had died at the operator's word. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void anEventOnANodeThatOnlyReceivesIsNotReportedAsMissing() throws RuleException {
+  void aReportThatANodeWhichOnlyReceivesCouldUndoNamesThatAssumption() throws RuleException {
     Scene flow =
         new Scene(
             "rule r { when Dock sends Release(shipment: s)"
                 + " must be followed by Truck receives Release(shipment: s) within 3s }");
+    flow.pass(ofSeconds(5));
+    flow.east.start("Dock", 2).wakes().sends(new Release(6));
     flow.pass(ofSeconds(5));
     flow.west.fallsSilent();
     flow.pass(ofSeconds(6));
@@ -39,7 +41,10 @@ class WronglyGoneTest {
     flow.west.start("Truck", 1).receives(flow.east.start("Dock", 1).wakes().sends(new Release(7)));
     flow.pass(ofSeconds(10));
 
-    assertThat(flow.reports()).isEmpty();
+    assertThat(flow.reports())
+        .allMatch(Report::pages)
+        .map(Report::assumptions)
+        .containsExactly(List.of(), List.of(Report.NODES_GONE));
   }
 
   @Test

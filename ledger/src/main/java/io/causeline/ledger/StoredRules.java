@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tags by rule. The latest removed rules are among them, since their reports and gaps may
  *     have yet to be posted
  * @param removed the latest rules that were removed, or edited so that nothing of them stayed
+ * @param guardsKeys whether the hashes of keys have a secret. That begins when all clauses do
  */
 public record StoredRules(
     int version,
@@ -29,7 +30,8 @@ public record StoredRules(
     List<Installed> rules,
     long keyPrint,
     Map<String, RuleTags> tags,
-    List<Removed> removed) {
+    List<Removed> removed,
+    boolean guardsKeys) {
   public static final StoredRules NONE = new StoredRules(0, 0, "", List.of(), 0);
 
   /** With only the default set, or none if the text is empty. */
@@ -44,7 +46,8 @@ public record StoredRules(
         rules,
         keyPrint,
         Map.of(),
-        List.of());
+        List.of(),
+        false);
   }
 
   /** Formats 1 to 5 have one {@code text} in place of sets and tags. */
@@ -57,7 +60,8 @@ public record StoredRules(
       @JsonProperty("rules") List<Installed> rules,
       @JsonProperty("keyPrint") long keyPrint,
       @JsonProperty("tags") Map<String, RuleTags> tags,
-      @JsonProperty("removed") @Nullable List<Removed> removed) {
+      @JsonProperty("removed") @Nullable List<Removed> removed,
+      @JsonProperty("guardsKeys") boolean guardsKeys) {
     return text != null
         ? new StoredRules(version, appliedAt, text, rules, keyPrint)
         : new StoredRules(
@@ -67,7 +71,8 @@ public record StoredRules(
             rules,
             keyPrint,
             tags,
-            Objects.requireNonNullElse(removed, List.of()));
+            Objects.requireNonNullElse(removed, List.of()),
+            guardsKeys);
   }
 
   /** A time for which a rule was installed. */

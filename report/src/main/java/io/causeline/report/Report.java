@@ -77,6 +77,9 @@ public record Report(
   /** No JVM without an agent, beyond a call, a topic or a journal, had the event that it lacks. */
   public static final String NO_UNMONITORED_JVM = "no unmonitored JVM";
 
+  /** A node that was declared gone while it was silent had stopped, and did not have the event. */
+  public static final String NODES_GONE = "nodes gone";
+
   /**
    * Only stored reports of release 0.2.0 have this: the entity that owes the event did not also run
    * on a node whose records are missing.
@@ -185,6 +188,7 @@ public record Report(
             it ->
                 it.equals(NO_UNMONITORED_JVM)
                     || (noLossDiscounted && it.equals(HISTORY))
+                    || it.equals(NODES_GONE)
                     || (noRootBetween && it.equals(NO_OUTSIDE_ORDER)));
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.wire;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The ids and fields of one batch, by their place in it. It never changes. */
@@ -37,6 +38,22 @@ public final class BatchValues {
     return word >= 0
         ? Keys.code(word)
         : Long.reverseBytes((long) ByteReader.WORDS.get(others, (int) word));
+  }
+
+  public long code(int place, SecretCodes codes) {
+    long word = words[place];
+    if (word >= 0) {
+      return codes.ofWhole(word);
+    }
+    return Values.beginsText(others[start(word)])
+        ? codes.of(others, start(word), (int) word)
+        : codes.of(get(place));
+  }
+
+  /** A batch nearly always has each distinct value once, so this seldom makes an object. */
+  public boolean areEqual(int place, int other) {
+    return words[place] == words[other]
+        || (code(place) == code(other) && Objects.equals(get(place), get(other)));
   }
 
   /** As {@link Elements#isOrHas}. It makes objects only of a collection. */

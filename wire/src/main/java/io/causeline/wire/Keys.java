@@ -3,7 +3,10 @@ package io.causeline.wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The hash of keys that all nodes and monitors share. Gaps name its partitions, so it is fixed. */
+/**
+ * The hash of keys that all nodes and monitors share. Gaps name its partitions, so it is fixed.
+ * Anybody can make two texts share it, so where that matters, {@link SecretCodes} tell them apart.
+ */
 public final class Keys {
   public static final int PARTITIONS = 60;
 
@@ -25,8 +28,13 @@ public final class Keys {
       return UNREADABLE;
     }
     String text = String.valueOf(value);
-    long hash = value instanceof String || Values.isDigits(value) ? 1 : 2;
-    for (int i = 0; i < text.length(); i++) {
+    long start = value instanceof String || Values.isDigits(value) ? 1 : 2;
+    return codeOfLetters(text, Texts.lengthInCode(text), start);
+  }
+
+  static long codeOfLetters(String text, int length, long start) {
+    long hash = start;
+    for (int i = 0; i < length; i++) {
       hash = withLetter(hash, text.charAt(i), i);
     }
     return mix(hash);

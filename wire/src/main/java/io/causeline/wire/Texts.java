@@ -1,16 +1,22 @@
 package io.causeline.wire;
 
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The normal form of text. A text that is too long, or that UTF-8 cannot hold because it has half
- * of a surrogate pair, is abridged to its beginning and a hash of the whole. So it still joins
- * exactly, and every normal text can be sent, stored and shown as it is.
+ * of a surrogate pair, is abridged to its beginning and two hashes of the whole. The first is its
+ * {@link Keys#code}, and the second one that nobody can make equal. So it still joins exactly, and
+ * every normal text can be sent, stored and shown as it is.
  */
 public final class Texts {
   private static final int CODE_POINTS_KEPT = Values.TEXT_MAX / 4;
+  private static final int DIGEST_BYTES = 16;
   private static final char REPLACEMENT = '\uFFFD';
 
   /** Its first group is the part that is as it was. */
@@ -18,7 +24,7 @@ public final class Texts {
       Pattern.compile(
           "(?s)([^\uFFFD]{"
               + CODE_POINTS_KEPT
-              + "}|[^\uFFFD]*(?=\uFFFD))(\uFFFD.*)?…[0-9a-f]{8,16}");
+              + "}|[^\uFFFD]*(?=\uFFFD))(\uFFFD.*)?…[0-9a-f]{8,16}(/[0-9a-f]{32})?");
 
   private Texts() {}
 
@@ -61,6 +67,30 @@ public final class Texts {
       int point = text.codePointAt(kept.length());
       kept.appendCodePoint(isHalf(point) ? REPLACEMENT : point);
     }
-    return kept.append('…').append(Long.toHexString(Keys.code(text))).toString();
+    kept.append('…').append(Long.toHexString(Keys.codeOfLetters(text, text.length(), 1)));
+    return kept.append('/').append(digest(text)).toString();
+  }
+
+  /** It is of the UTF-16 units, since UTF-8 would make all halves of pairs one sign. */
+  private static String digest(String text) {
+    ByteBuffer units = ByteBuffer.allocate(Character.BYTES * text.length());
+    units.asCharBuffer().put(text);
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(units.array());
+      return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JVM has no SHA-256", e);
+    }
+  }
+
+  /**
+   * How much of a normal text its {@link Keys#code} is made from. Stored codes are of abridged
+   * texts that had no second hash, so that is left out.
+   */
+  static int lengthInCode(String text) {
+    int slash = text.length() - 2 * DIGEST_BYTES - 1;
+    return slash > 0 && text.charAt(slash) == '/' && text.lastIndexOf('…', slash) >= 0
+        ? slash
+        : text.length();
   }
 }

@@ -40,6 +40,8 @@ class ColumnsTest {
     List<String> written =
         records.written.stream()
             .map(it -> it.replace("], fields=", ", " + Shape.NO_COLLECTIONS + "], fields="))
+            // An abridged text had no second hash then.
+            .map(it -> it.replaceAll("(…[0-9a-f]+)/[0-9a-f]{32}", "$1"))
             .toList();
 
     assertThat(read(ofFormat3())).hasSize(200).isEqualTo(written);

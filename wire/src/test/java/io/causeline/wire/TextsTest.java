@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.OptionalInt;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class TextsTest {
   private static final String UNITS = "a?…\uFFFD\uD83D\uD83E\uDE00\uDD14";
@@ -41,11 +40,18 @@ class TextsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void twoLongTextsThatWereMadeToShareAHashDiffer() {
     String start = "x".repeat(300);
     assertThat(arrived(start + "b3351fddd760cfad" + (char) 0x947E))
         .isNotEqualTo(arrived(start + "ec6637a0939126dc" + (char) 0x2FDB));
+  }
+
+  @Test
+  void anAbridgedTextKeepsTheCodeThatStoredDataHas() {
+    String text = "x".repeat(300);
+    String stored = "x".repeat(64) + "…" + Long.toHexString(Keys.code(text));
+
+    assertThat(Keys.code(arrived(text))).isEqualTo(Keys.code(stored));
   }
 
   private static OptionalInt order(String one, String other) {

@@ -18,13 +18,18 @@ import java.util.stream.IntStream;
  * @param past those that ended at any time, the earliest first
  * @param unlistedThrough {@code ended} may lack those that ended by this time, since the ledger had
  *     dropped their versions
+ * @param keySecret guards the hashes of keys; 0 while a clause has rows from before there was one
  */
 public record RuleEdition(
     int version,
     List<InstalledRule> rules,
     List<EndedRule> ended,
     List<PastRule> past,
-    long unlistedThrough) {
+    long unlistedThrough,
+    long keySecret) {
+  /** For a host with no ledger, whose keys are no stranger's. */
+  private static final long OPEN_SECRET = 1;
+
   public static final RuleEdition NONE = new RuleEdition(0, List.of(), List.of());
 
   /** For a run in which no loss is told after an edit. */
@@ -34,7 +39,7 @@ public record RuleEdition(
 
   public RuleEdition(
       int version, List<InstalledRule> rules, List<EndedRule> ended, List<PastRule> past) {
-    this(version, rules, ended, past, 0);
+    this(version, rules, ended, past, 0, OPEN_SECRET);
   }
 
   /** The rules that were on at some time between these two, and have ended. */

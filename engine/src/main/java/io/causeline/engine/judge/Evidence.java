@@ -6,6 +6,7 @@ import io.causeline.engine.chain.Standings;
 import io.causeline.engine.chain.Summary;
 import io.causeline.engine.gap.Ids;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Order;
@@ -17,6 +18,7 @@ import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.report.Event;
+import io.causeline.report.NodeState;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
@@ -370,7 +372,7 @@ final class Evidence {
         && paths.stream().noneMatch(LongArrayList::isEmpty);
   }
 
-  private static List<String> assumptions(Trial trial, boolean mayBeOrderedOutside) {
+  private List<String> assumptions(Trial trial, boolean mayBeOrderedOutside) {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     List<String> assumptions = new ArrayList<>();
@@ -383,6 +385,9 @@ final class Evidence {
     }
     if (mayBeOrderedOutside) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
+    }
+    if (!negated && check.relation.forward() && mayReachNodeDeclaredGone(trial)) {
+      assumptions.add(Report.NODES_GONE);
     }
     return assumptions;
   }
@@ -401,6 +406,16 @@ final class Evidence {
     return check.needsMatch
         ? check.relation.backward() ? inwards : outwards
         : check.unless != null && inwards && outwards;
+  }
+
+  /** If such a node runs on and only receives, nothing shows it. One that sends gives a gap. */
+  private boolean mayReachNodeDeclaredGone(Trial trial) {
+    Coverage seen = key.coverage.seenFrom(key.node(trial.cell));
+    return key.graph().roster.all().stream()
+        .filter(node -> node.status() == NodeState.Status.GONE && node.since() < trial.clock)
+        .anyMatch(
+            node ->
+                seen.wasUnheardAt(node.id(), node.since()) && seen.counts(node.id(), trial.clock));
   }
 
   private ChainBuilder newChain(Trial trial) {

@@ -386,6 +386,11 @@ public final class Coverage {
     return hasLostWritten(node, from, to) || known.losses.hide(Hidden.OWED, from, to, mayBe(node));
   }
 
+  /** Whether all of one node's records of a moment are missing. */
+  public boolean wasUnheardAt(int node, long time) {
+    return known.losses.hide(Hidden.EVENTS, time, time, other -> other == node);
+  }
+
   private boolean hasLostWritten(int node, long from, long to) {
     return known.losses.hide(Hidden.EVENTS, from, to, mayBe(node))
         || known.losses.hide(Hidden.STEPS, from, to, mayBe(node));

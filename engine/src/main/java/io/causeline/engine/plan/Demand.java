@@ -5,7 +5,6 @@ import io.causeline.rules.Expression;
 import io.causeline.rules.Expression.Binary;
 import io.causeline.rules.Expression.Operator;
 import io.causeline.rules.Term;
-import io.causeline.wire.Keys;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
@@ -22,7 +21,8 @@ record Demand(Subject subject, Expression test, List<BigDecimal> constants) {
   private static final Term SUBJECT = new Term.Variable(0);
 
   static Demand ofLiteral(int place, @Nullable Object literal) {
-    return comparing(new Subject.Code(place), Operator.EQUAL, new BigDecimal(Keys.code(literal)));
+    return comparing(
+        new Subject.Code(place), Operator.EQUAL, new BigDecimal(Subject.Code.CODES.of(literal)));
   }
 
   static Demand ofEqual(int place, int other) {

@@ -9,6 +9,7 @@ import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
 import io.causeline.wire.Keys;
+import io.causeline.wire.SecretCodes;
 import io.causeline.wire.Shape;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ public final class Plan {
   private final BitSet freeIndexes = new BitSet();
   private Slot[] byId = new Slot[0];
   private RuleEdition edition = RuleEdition.NONE;
+  private @Nullable SecretCodes secret;
   private List<Check> checks = List.of();
   private ThroughNames throughNames = new ThroughNames(checks);
   private Set<String> steppedKinds = Set.of();
@@ -56,6 +58,7 @@ public final class Plan {
     routeTables.clear();
     comparisons.clear();
     edition = rules;
+    secret = rules.keySecret() == 0 ? null : new SecretCodes(rules.keySecret());
     checks = new ArrayList<>();
     steppedKinds = new HashSet<>();
     routes = new Route[0][];
@@ -249,7 +252,7 @@ public final class Plan {
         if (!slot.retired
             && Route.fits(slot, pattern, type)
             && !isForAnotherVersion(slot, pattern, type)) {
-          fitting.add(new Route(slot, pattern, type));
+          fitting.add(new Route(slot, pattern, type, secret));
         }
       }
     }
@@ -289,6 +292,11 @@ public final class Plan {
         .flatMap(slot -> slot.unknownNames.stream())
         .distinct()
         .toList();
+  }
+
+  /** Null while the edition has no {@link RuleEdition#keySecret}. */
+  public @Nullable SecretCodes secret() {
+    return secret;
   }
 
   public RuleEdition edition() {

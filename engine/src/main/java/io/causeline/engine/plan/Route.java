@@ -9,6 +9,7 @@ import io.causeline.rules.Term;
 import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
+import io.causeline.wire.SecretCodes;
 import io.causeline.wire.Shape;
 import io.causeline.wire.TypeNames;
 import io.causeline.wire.Values;
@@ -54,7 +55,10 @@ public final class Route {
   /** Those of the values that it reads from the elements of a collection. */
   private final int[] elementPlaces;
 
-  Route(Slot slot, Pattern pattern, RecordType type) {
+  private final @Nullable SecretCodes secret;
+
+  Route(Slot slot, Pattern pattern, RecordType type, @Nullable SecretCodes secret) {
+    this.secret = secret;
     this.slot = slot;
     this.pattern = pattern;
     this.type = type;
@@ -295,13 +299,25 @@ public final class Route {
     return demand != null && demands.add(demand);
   }
 
-  /** For a record that its {@link RouteTable} has found to match. */
+  /**
+   * For a record that its {@link RouteTable} has found to match. A row is known by this alone, so
+   * it is guarded by the secret, unless the key is one whole number, whose hash no other such has.
+   */
   public long keyHash(RecordValues values) {
     long hash = keyPlaces.length == 0 ? slot.emptyKeyHash : 0;
     for (int place : keyPlaces) {
       hash = Keys.combine(hash, values.code(place));
     }
-    return hash;
+    if (secret == null
+        || keyPlaces.length == 0
+        || (keyPlaces.length == 1 && values.whole(keyPlaces[0]) != RecordValues.NOT_WHOLE)) {
+      return hash;
+    }
+    long ofKey = 0;
+    for (int place : keyPlaces) {
+      ofKey = secret.combine(ofKey, values.code(place, secret));
+    }
+    return SecretCodes.guard(hash, ofKey);
   }
 
   public boolean hasKey(@Nullable Object[] bindings) {
@@ -327,7 +343,18 @@ public final class Route {
     for (int variable : key) {
       hash = Keys.combine(hash, Keys.code(bindings[variable]));
     }
-    return hash;
+    if (secret == null
+        || key.length == 0
+        || (key.length == 1
+            && bindings[key[0]] instanceof Long it
+            && it != RecordValues.NOT_WHOLE)) {
+      return hash;
+    }
+    long ofKey = 0;
+    for (int variable : key) {
+      ofKey = secret.combine(ofKey, secret.of(bindings[variable]));
+    }
+    return SecretCodes.guard(hash, ofKey);
   }
 
   /** Says why {@link #bind} could not tell. */

@@ -3,6 +3,8 @@ package io.causeline.engine.plan;
 import static io.causeline.engine.plan.RecordValues.NOT_WHOLE;
 
 import io.causeline.rules.Expression.Operator;
+import io.causeline.wire.SecretCodes;
+import java.security.SecureRandom;
 
 /** A number that follows from a record's values, and that conditions compare with constants. */
 sealed interface Subject {
@@ -11,9 +13,12 @@ sealed interface Subject {
 
   /** A value of any type, as its code. */
   record Code(int place) implements Subject {
+    /** No code outlasts a comparison, so each process has a secret of its own. */
+    static final SecretCodes CODES = new SecretCodes(new SecureRandom().nextLong());
+
     @Override
     public long of(RecordValues values) {
-      return values.code(place);
+      return values.code(place, CODES);
     }
   }
 
@@ -21,7 +26,7 @@ sealed interface Subject {
   record Unlike(int place, int other) implements Subject {
     @Override
     public long of(RecordValues values) {
-      return values.code(place) ^ values.code(other);
+      return values.areEqual(place, other) ? 0 : 1;
     }
   }
 

@@ -121,7 +121,7 @@ public record RuleBook(
     return next(current.sets(), rules, current.tags(), on ? lastSerial + 1 : lastSerial, now);
   }
 
-  RuleBook hashingWith(long keyPrint) {
+  RuleBook hashingWith(long keyPrint, boolean guardsKeys) {
     StoredRules set =
         new StoredRules(
             current.version(),
@@ -130,7 +130,8 @@ public record RuleBook(
             current.rules(),
             keyPrint,
             current.tags(),
-            current.removed());
+            current.removed(),
+            guardsKeys);
     return new RuleBook(set, earlier, lastVersion, lastSerial);
   }
 
@@ -218,7 +219,8 @@ public record RuleBook(
             List.copyOf(rules),
             current.keyPrint(),
             tags,
-            removedBy(rules, now));
+            removedBy(rules, now),
+            current.guardsKeys());
     return new RuleBook(set, List.copyOf(kept), set.version(), serial);
   }
 }

@@ -181,7 +181,7 @@ public final class State {
       head.lowSince = Map.copyOf(lowSince);
     } else if (command instanceof Command.RegisterNode node) {
       if (rules.current().keyPrint() == 0 && node.keyPrint() != 0) {
-        rules = rules.hashingWith(node.keyPrint());
+        rules = rules.hashingWith(node.keyPrint(), rules.current().guardsKeys());
         writing.put(Layout.RULES, rules);
       }
       StandIns.makeWayFor(node, this, writing);
@@ -329,7 +329,11 @@ public final class State {
     // Hashes under two keys never match, so the key may change only where no rule could meet both.
     boolean mayChangeKey = next.lastVersion() > rules.lastVersion() && next.startsAfresh();
     rules =
-        mayChangeKey ? next.hashingWith(roster.commonKeyPrint(next.current().keyPrint())) : next;
+        mayChangeKey
+            ? next.hashingWith(
+                roster.commonKeyPrint(next.current().keyPrint()),
+                OldEntries.guardsKeys(head.entryFormat))
+            : next;
     rules = rules.checkedThrough(Collections.min(head.checkedThrough));
     writing.put(Layout.RULES, rules);
     if (OldEntries.listsPeers(head.entryFormat)) {

@@ -122,7 +122,8 @@ public final class Rulebook {
               on,
               List.copyOf(ended),
               past.before(stored, on, view.storage().unorderedReaches()),
-              unlistedThrough);
+              unlistedThrough,
+              stored.guardsKeys() ? view.clusterId() : 0);
       current = new Edition(rules, plan, view.rosterTime());
       problem = null;
     } catch (RuleException e) {

@@ -55,7 +55,7 @@ class RulebookTest {
 
     rulebook.follow(
         view(
-            new StoredRules(4, 400, now.sets(), now.rules(), 0, now.tags(), removed),
+            new StoredRules(4, 400, now.sets(), now.rules(), 0, now.tags(), removed, false),
             List.of(),
             900));
 

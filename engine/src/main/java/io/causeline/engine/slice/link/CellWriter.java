@@ -111,7 +111,7 @@ final class CellWriter {
     olderSteps.clear();
     olderStepsTaken = 0;
     stepsBack.sliceEnd = sliceEnd;
-    receivers.beginSlice(records, sliceEnd, findsEffects);
+    receivers.beginSlice(records, sliceEnd, findsEffects, rules.secret());
     open = new OpenWitnesses(openInLastSlice);
     open.longPaths = hints.longPaths();
     keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());

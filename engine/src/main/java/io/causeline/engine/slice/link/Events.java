@@ -9,6 +9,7 @@ import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.BatchValues;
+import io.causeline.wire.SecretCodes;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -69,6 +70,16 @@ final class Events {
     @Override
     public long code(int place) {
       return values.code(inPiece(place));
+    }
+
+    @Override
+    public long code(int place, SecretCodes codes) {
+      return values.code(inPiece(place), codes);
+    }
+
+    @Override
+    public boolean areEqual(int place, int other) {
+      return values.areEqual(inPiece(place), inPiece(other));
     }
 
     @Override

@@ -1,8 +1,12 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.wire.BatchValues;
 import io.causeline.wire.Keys;
+import io.causeline.wire.SecretCodes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the first receives of a slice's events. One thread uses it. */
 final class Receivers {
@@ -20,7 +24,11 @@ final class Receivers {
   /** 1 if some slot {@linkplain io.causeline.engine.plan.Slot#needsFirstEffect needs} them. */
   private int withEffects;
 
-  void beginSlice(int records, long sliceEnd, boolean findsEffects) {
+  private @Nullable SecretCodes secret;
+
+  void beginSlice(
+      int records, long sliceEnd, boolean findsEffects, @Nullable SecretCodes keySecret) {
+    secret = keySecret;
     withEffects = findsEffects ? 1 : 0;
     if (firstOf.length < records) {
       firstOf = new int[records + records / 8];
@@ -80,9 +88,14 @@ final class Receivers {
     }
   }
 
-  /** The key that consists of a record's actor's id. */
-  private static long keyOfActor(Records records, int position) {
-    return Keys.combine(0, records.idCode(position));
+  /** The key that consists of a record's actor's id, as a route would hash it. */
+  private long keyOfActor(Records records, int position) {
+    long hash = Keys.combine(0, records.idCode(position));
+    BatchValues values = records.valuesOf(position);
+    int id = records.idPlace(position);
+    return secret == null || values.whole(id, RecordValues.NOT_WHOLE) != RecordValues.NOT_WHOLE
+        ? hash
+        : SecretCodes.guard(hash, secret.combine(0, values.code(id, secret)));
   }
 
   int firstOf(int event) {
