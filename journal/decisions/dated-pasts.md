@@ -28,6 +28,7 @@ So a later `off` makes old pasts young again, at a time that has a gap anyway.
 
 A date is set only where the send has surely been made: in `SetUp`, in `Completion.send`, in `Act`, and at the first read of a complete future. We first meant to date in `Completion`'s constructor.
 That is unsound, since Guava's hooks note `Completion.UNKNOWN` on a future that is not complete yet.
+A review found one more such place: a `FutureTask` that is taken out of a pool's queue [may come back from anyone](../bugs/futures/close-1b-discarded-tasks.md). Dated at its removal, it gave 20 false reports of 20 (`close-1b-future`). Its `SetUp` has no date.
 
 A slice announces one loss for all its dated pasts, at the latest date. A path through one begins by its date and ends after its record, so it holds that moment.
 A wrong clock may give too early a date. Its node's records are then lost, so a window that begins inside a loss of that node does not trust the date.

@@ -70,7 +70,11 @@ final class Salvage {
     }
     return IntStream.range(0, header.records())
         .mapToLong(reader::cause)
-        .allMatch(cause -> cause == Stamp.UNKNOWN || Stamp.node(cause) <= lastKnownNode);
+        .allMatch(cause -> cause == Stamp.UNKNOWN || nodeIn(cause) <= lastKnownNode);
+  }
+
+  private static int nodeIn(long cause) {
+    return Stamp.isDated(cause) ? Stamp.datedBy(cause) : Stamp.node(cause);
   }
 
   private static int lastNodeIn(Notice notice) {

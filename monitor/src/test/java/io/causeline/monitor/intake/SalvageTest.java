@@ -33,6 +33,14 @@ class SalvageTest {
   }
 
   @Test
+  void itEndsAtAnUnknownPastOnlyIfSuchANodeHasDatedIt() {
+    receive(Stamp.unknownAsOf(2, 5), 10);
+    assertThat(takesUpTo(19)).isTrue();
+    receive(Stamp.unknownAsOf(3, 5), 20);
+    assertThat(takesUpTo(29)).isFalse();
+  }
+
+  @Test
   void itEndsAtANoticeOfSuchANode() {
     writer.notice(new Notice.Gone(3, 10));
     assertThat(takesUpTo(19)).isFalse();
@@ -64,8 +72,12 @@ class SalvageTest {
   }
 
   private void receiveFrom(int node, long clock) {
+    receive(Stamp.record(node, 5), clock);
+  }
+
+  private void receive(long cause, long clock) {
     writer.begin(RecordKind.STEP, clock, new Actor(), Role.THREAD, "main", 1, false, Stamp.NONE);
-    writer.cause(Stamp.record(node, 5), 0).message(null);
+    writer.cause(cause, 0).message(null);
   }
 
   private boolean takesUpTo(long watermark) {

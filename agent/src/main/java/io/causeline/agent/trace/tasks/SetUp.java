@@ -119,6 +119,13 @@ public final class SetUp extends OwnCarrier {
     }
   }
 
+  /** For one that anybody may yet give. Its past has no date, since it can still grow. */
+  static SetUp unknownUntilItRuns() {
+    SetUp made = unknown();
+    made.record = Stamp.UNKNOWN;
+    return made;
+  }
+
   static @Nullable SetUp unlessPastless(Frame frame, BuiltIn kind) {
     if (!frame.hasPast()) {
       return null;

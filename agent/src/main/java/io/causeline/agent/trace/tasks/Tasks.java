@@ -101,7 +101,7 @@ public final class Tasks {
   public static void discard(Object pool, Object task) {
     if (task instanceof FutureTask<?> future && Outcomes.get(future) instanceof SetUp setUp) {
       if (!future.isDone()) {
-        Outcomes.noted(future).causelineSwap(setUp, SetUp.unknown());
+        Outcomes.noted(future).causelineSwap(setUp, SetUp.unknownUntilItRuns());
       }
     } else if (isApplications(task)) {
       QueuedRuns.discard(pool, task);
