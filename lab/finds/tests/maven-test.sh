@@ -8,7 +8,11 @@ else
 fi
 rm -f "$module"/target/*-reports/TEST-*."$class".xml
 mvn -B -q -Dquick -pl "$module" -am -Dsurefire.failIfNoSpecifiedTests=false \
-  -Dfailsafe.failIfNoSpecifiedTests=false -Dopen=true "${goal[@]}" "${@:4}"
+  -Dfailsafe.failIfNoSpecifiedTests=false "${goal[@]}" "${@:4}"
 status=$?
-grep -qsE '<testsuite .* tests="[1-9].* skipped="0"' "$module"/target/*-reports/TEST-*."$class".xml || exit 2
+results=("$module"/target/*-reports/TEST-*."$class".xml)
+# An open bug's test is marked as expected to fail, and the build turns its outcome round.
+! grep -qs "'expected to fail' succeeded" "${results[@]}" || exit 0
+! grep -qs ExpectedToFailExtension "${results[@]}" || exit 1
+grep -qsE '<testsuite .* tests="[1-9].* skipped="0"' "${results[@]}" || exit 2
 exit "$status"
