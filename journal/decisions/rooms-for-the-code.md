@@ -1,0 +1,31 @@
+# Packages by process and by job, and finds by subject
+
+**Problem.** `engine.slice` had 67 files and `recorder.shipping` 57. Nobody could see which of the recorder's classes run on the application's threads, or which of the agent's run for every message.
+The finds lay in 59 folders that were named for when a bug was found, and four lists described them.
+
+**Decision.** Files only moved, before other work branched off.
+
+| Was | Is |
+|---|---|
+| `engine.slice` | `slice.link`, `slice.answer` and `slice.stored`, which depend one way, under the `SliceOwner` |
+| `recorder.shipping` | `recorder.shipper`, with `link`, `spool`, `clock` and `recovery`. Beside it are `launch`, and `doubles` for tests |
+| `agent.trace` and `agent.hooks` | `trace.core` has the frames and the short path. `streams`, `kafka`, `http` and `grpc` each have their hooks |
+| `lab/finds/*` | 14 folders by subject, and `finds.tsv` |
+
+A tool on javac's tree API found the 439 members that had to become public. One method moved, `mayFind`, which alone tied the linker to the exchange of witnesses.
+For the finds, each script's imports and file names were resolved before and after. About 25 of the 861 were then run, from different old folders.
+
+**What the moves did not do.** They make the circles visible, and remove none. Counting the links in comments too, 22 pairs of the agent's packages import each other, and 16 of the recorder's.
+
+| Circle | What would cut it |
+|---|---|
+| `Frame` has fields for streams, HTTP and stashes | The new hot path, which replaces `Lane`. An interface now would put an indirection on every message |
+| `Ring` and `Hold` take an `ActorState` and a `Reading` | Writers that pass plain words |
+| `Sender` opens a `Recorder` in its own JVM, for the simulator | That belongs in `doubles` |
+| `Segment` knows `SavedNode`, and `SegmentFile` the spool's folders | The file's layout apart from its recovery |
+
+| Not chosen | Why |
+|---|---|
+| Maven modules for the ring and the shipper | They need those cuts first |
+| `PYTHONPATH` from `run`, in place of each folder's link to `harness` | A script could no longer be run by itself |
+| Each script in the folder of its own subject | Most share a set-up and an application with their series. A series went to its main subject whole, but for 26 scripts |
