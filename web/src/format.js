@@ -13,7 +13,10 @@ export function plural(number, noun) {
  * @param {number} wallClocksAheadMs that of the report or gap, if the time is one of theirs
  */
 export function utc(time, wallClocksAheadMs = 0) {
-  return new Date(Date.parse(time) + wallClocksAheadMs).toISOString().slice(0, 19).replace("T", " ");
+  return new Date(Date.parse(time) + wallClocksAheadMs)
+    .toISOString()
+    .slice(0, 19)
+    .replace("T", " ");
 }
 
 /** Milliseconds since 1970, with the microseconds that Date drops. @param {string} time */
