@@ -48,6 +48,24 @@ A message from a `gone` node shows that it may run on, and [that must stay](../b
 
 Asked for a record, the archives now also say which slices they hold. If those cover the window and lack the record, it is earlier. The recent slices were always read that way.
 
+**What that got wrong.** No slice lacks a piece of a node that has ended, so the records of one that ran on passed for earlier ones too. An order through it gave a false race, which a sweep of such hops found.
+It was so before for recent slices. Such a record now counts as lost.
+
+## Not changed
+
+A restart of an agent's process, and a restore, give a short `peer-without-agent` gap. Until a JVM has joined its frames carry no stamp, and its peers cannot tell that it ever will. That time is unrecorded in any case.
+
 ## Tests
 
 `DatedPastTest` has each case, and for each a twin in which the past does reach into the window and nothing may be reported. `lab/finds/run jolt-1 jolt-2 jolt-5 loft-1 loft-1b` run on real processes.
+
+The random faults of `mill-faults.py` now make a timer, a stream or a thread and a kept future every 0.7 s, and all of them go on beginning flows for 190 s after the last fault. These runs had three shared cores:
+
+| Release | Seed, and seconds of faults | Violations that were reported, from a minute after the last fault | Open gaps |
+|---|---|---|---|
+| 0.7.0 | 2, 50 | 20 to 32% of each 10 s, once the logs had forgotten the ended nodes | 2 |
+| This | 2, 50 | All 2,339 | 0 |
+| This | 1, 80 | All 4,525 | 0 |
+
+Seed 1 had twice the load, which overloaded the cold monitors. During its faults 50 answers were late, and three gaps reached 12 s behind `checkedThrough`, which was not traced.
+It also showed that a sequence with no `history` has gaps for good after any loss, since its first event may lie in it. That is right, but nothing said so. `rules check` now does.

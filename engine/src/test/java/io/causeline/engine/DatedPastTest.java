@@ -119,6 +119,25 @@ class DatedPastTest {
     assertThat(scene.reports()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void soItsTwoEndsAreNoRace(int secondsOnTheWay) throws RuleException {
+    beginWith(
+        """
+        rule race { when Payment sends Ack(shipment: s)
+          must not be concurrent with Dock sends Release(shipment: s) within 10m }
+        """);
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(6));
+    scene.west.becomes(Status.GONE);
+    scene.pass(ofMinutes(11));
+    Sent go = scene.west.start("Shipment", 7).receives(ack()).sends("go");
+    scene.pass(ofSeconds(secondsOnTheWay));
+    releaseAfter(go);
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.suspects()).hasSize(1);
+  }
+
   /** The search goes to the archives, and the timer was set before all that they hold. */
   @Test
   void aRecordThatIsNoLongerKeptIsEarlierThanAnyWindow() throws RuleException {
@@ -129,9 +148,13 @@ class DatedPastTest {
   }
 
   private void begin(String window) throws RuleException {
+    beginWith(RULES.formatted(window));
+  }
+
+  private void beginWith(String rules) throws RuleException {
     EngineConfig config = new EngineConfig(256 << 20);
     config.archiveMicros = Duration.ofHours(1).toNanos() / 1_000;
-    scene = new Scene(config, RULES.formatted(window));
+    scene = new Scene(config, rules);
     scene.east.associatesWith(scene.west);
     dock = scene.east.start("Dock", 1);
     scene.pass(ofSeconds(40));
