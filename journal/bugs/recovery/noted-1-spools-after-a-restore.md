@@ -23,7 +23,29 @@ Once such a node has ended, each partition makes a late pass from an empty state
 
 **Cost.** A JVM joins anew only after it has sent its spool, and what it does between the recovery and then is a gap, as before.
 
-**What is left (noted-1-newer).** A newer JVM's batches bear an id that another may have by now, and a newer plan's bear a version that may mean other rules. To use them, every batch would have to be rewritten, and the ledger would have to take a node that joined in the past. That was not built.
+**What was left (noted-1-newer).** A newer JVM's batches bear an id that another may have by now, and a newer plan's bear a version that may mean other rules. To use them, every batch would have to be rewritten, and the ledger would have to take a node that joined in the past. That was not built.
 A dead JVM's files do not say when its plan was applied, so nothing shows that the backup has it.
 
-**Tests.** `RestoreTest.whatANodeOfTheBackupHasSpooledIsChecked`, `SalvageTest`, and `lab/finds/run noted-1`.
+**Tests.** `RestoreTest.whatANodeHasSpooledIsChecked`, `SalvageTest`, and `lab/finds/run noted-1`.
+
+## A JVM that is newer than the backup (noted-1-newer)
+
+The reason above was wrong: a forced recovery skips 10,000 node ids, so no batch needs rewriting. With last night's backup and a deploy since, every JVM is of this kind.
+
+The ledger now lists such a node again under its own id, if its plan's version and date are the backup's, for 10 minutes after the recovery. It counts as silent since the lost time began, and hands in its spool as a node of the backup does.
+
+| Danger | Guard |
+|---|---|
+| "Known" was every id up to the highest listed, which would now take in newer nodes that are not back | An id is known if the backup had given it out, or it is listed |
+| Two newer peers return a moment apart, and the first would stop at the second's id | For 10 s after the recovery, it connects again instead. That delays its new node only if a newer peer is missing |
+| A slice was linked for an earlier spool, and so does not say that this node's records are missing | A slice is sealed anew when the roster gains a node of its time. This was read from the code, and has no test |
+
+**What stays under the recovery's gap,** which keeps the promise:
+
+| Spool | Why |
+|---|---|
+| Recorded under rules that the backup lacks | It cannot be done. The agent has only a plan of what to capture, and the rules' text was on the lost disks |
+| From the first contact with a newer peer that does not return | A node could stand in for that peer, as a loss. Not built |
+| Of a JVM that has ended | Its files would have to keep the plan's date. Not built |
+
+**Tests.** `RestoreTest.whatANodeHasSpooledIsChecked`, `SalvageTest`, and the finds `noted-1-newer` and `noted-1-newer-load`.

@@ -46,11 +46,17 @@ def newer_than_the_backup() -> bool:
     return not wait_for(lambda: KEY in rig.reported(), 30)
 
 
-def restore_under_load() -> bool:
+def newer_under_load() -> bool:
+    """As the next, but one shop joins after the backup."""
+    return restore_under_load(one_is_newer=True)
+
+
+def restore_under_load(one_is_newer: bool = False) -> bool:
     """Two shops run through a restore of five monitors. The control only restarts those."""
-    shops = [rig.app("shop", 1000), rig.app("other", 500_000)]
+    shops = [rig.app("shop", 1000)] + ([] if one_is_newer else [rig.app("other", 500_000)])
     time.sleep(5)
     rig.back_up()
+    shops += [rig.app("other", 500_000)] if one_is_newer else []
     time.sleep(5)
     rig.stop() if CONTROL else rig.lose_all_disks()
     time.sleep(15)
@@ -118,7 +124,7 @@ def volume_not_mounted() -> bool:
 
 
 case = globals()[sys.argv[1].replace("-", "_")]
-with StepsRig(5 if case in (restore_under_load, two_bad_disks) else 1) as rig:
+with StepsRig(5 if case in (restore_under_load, newer_under_load, two_bad_disks) else 1) as rig:
     rig.options = ["--log-minutes", 2] if case is long_silence else []
     rig.begin(PAID)
     is_lost = case()

@@ -121,6 +121,12 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes);
 
+  /**
+   * Lists a node again that joined in the time which a recovery lost, so that its spool can be
+   * checked. It does nothing unless {@link Lineage#mayTakeBack} holds, and the id is free.
+   */
+  CompletableFuture<Void> takeBackNode(int id, String run, String name);
+
   /** Adds a change to {@link StoredFindings#refusedBy}, or takes it out. */
   CompletableFuture<Void> setRefused(String consumer, long change, boolean refused);
 

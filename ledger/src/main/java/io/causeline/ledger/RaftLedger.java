@@ -281,6 +281,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> takeBackNode(int id, String run, String name) {
+    return write(new Command.TakeBackNode(id, run, name));
+  }
+
+  @Override
   public CompletableFuture<Void> setRefused(String consumer, long change, boolean refused) {
     return write(new Command.SetRefused(consumer, change, refused));
   }

@@ -1,5 +1,7 @@
 package io.causeline.monitor;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
@@ -140,10 +142,16 @@ class RestoreTest extends WithMonitors {
     }
   }
 
-  @Test
-  void whatANodeOfTheBackupHasSpooledIsChecked() throws IOException {
+  @ParameterizedTest(name = "it joined after the backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void whatANodeHasSpooledIsChecked(boolean isNewer) throws IOException {
     ApiClient client = start(1);
     client.applyRules("test.rules", RULES.replace("1h", "1s"));
+    if (isNewer) {
+      monitors.get(0).close();
+      copy(ledgerOf(0), folder.resolve("backup"));
+      monitors.set(0, Monitor.start(config(0)));
+    }
     try (Sender sender = Sender.start()) {
       Recorder recorder = open(sender, "app");
       recorder.watchesPeers();
@@ -152,7 +160,9 @@ class RestoreTest extends WithMonitors {
       awaitReportOf(recorder, client);
       eventually().until(() -> Instant.now().isAfter(aWindowLater));
       monitors.get(0).close();
-      copy(ledgerOf(0), folder.resolve("backup"));
+      if (!isNewer) {
+        copy(ledgerOf(0), folder.resolve("backup"));
+      }
       Files.move(config(0).dir(), folder.resolve("lost"));
       long beforeTheLoss = lastId.get();
       runTwoFlows(recorder);

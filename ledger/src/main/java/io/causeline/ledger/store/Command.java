@@ -61,6 +61,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.DeclareGone.class),
   @JsonSubTypes.Type(Command.NoteEnd.class),
   @JsonSubTypes.Type(Command.ExpectNode.class),
+  @JsonSubTypes.Type(Command.TakeBackNode.class),
   @JsonSubTypes.Type(Command.PeerGone.class),
   @JsonSubTypes.Type(Command.NotePeers.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
@@ -112,6 +113,9 @@ public sealed interface Command {
 
   /** As {@link Changes#expectNode}. */
   record ExpectNode(String name, ContainerRun run, long agoMicros) implements Command {}
+
+  /** As {@link Ledger#takeBackNode}. */
+  record TakeBackNode(int id, String run, String name) implements Command {}
 
   record NotePeers(PeerNews news) implements Command {}
 

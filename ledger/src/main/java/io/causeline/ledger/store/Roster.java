@@ -49,6 +49,17 @@ public final class Roster {
     return id;
   }
 
+  /** Nobody has waited for it since the recovery, so it is silent from the start. */
+  void takeBack(Command.TakeBackNode node, Head head, Database.Writing writing) {
+    if (head.lineage.mayTakeBack(node.id(), head.time)
+        && !byId.containsKey(node.id())
+        && !idByRun.containsKey(node.run())) {
+      long from = head.lineage.earliestSalvaged();
+      var state = new NodeState(node.id(), node.name(), from, Status.SILENT, from, from);
+      store(new StoredNode(node.run(), state, 0), head, writing);
+    }
+  }
+
   void setStatus(int id, Status status, long since, Head head, Database.Writing writing) {
     StoredNode node = byId.get(id);
     if (node == null) {

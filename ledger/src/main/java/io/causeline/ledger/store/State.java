@@ -186,6 +186,8 @@ public final class State {
       }
       StandIns.makeWayFor(node, this, writing);
       return roster.register(node, head, writing);
+    } else if (command instanceof Command.TakeBackNode node) {
+      roster.takeBack(node, head, writing);
     } else if (command instanceof Command.ExpectNode wish) {
       StandIns.expect(wish, this, writing);
     } else if (command instanceof Command.SetNodeStatus change) {

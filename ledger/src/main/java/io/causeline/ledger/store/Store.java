@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.OverloadGap;
@@ -40,9 +41,7 @@ public final class Store implements AutoCloseable {
   /** Many more than there are monitors, since each start of one is a new session. */
   private static final int SESSIONS_MAX = 128;
 
-  /** How many node ids, rule numbers and changes a lost part of the log is taken to have used. */
-  private static final int LOST_IDS = 10_000;
-
+  /** How many changes a lost part of the log is taken to have used. */
   private static final long LOST_CHANGES = 1_000_000_000;
 
   /** More than a feed can use, and few enough for JavaScript's numbers until the year 2255. */
@@ -89,6 +88,7 @@ public final class Store implements AutoCloseable {
     Head head = state.head;
     Database.Writing writing = database.write();
     long lastPosition = head.sequence;
+    int lastNode = head.lastNode;
     if (head.clusterId == 0 || proposal.forced()) {
       RecentChanges.beginAfresh(proposal.generation(), head, writing);
       // Generations follow the wall clock, so no reader's place from before lies within this feed.
@@ -108,13 +108,13 @@ public final class Store implements AutoCloseable {
       Map<Long, Long> forcedAfter = new HashMap<>(head.forcedAfter);
       forcedAfter.put(proposal.generation(), lastPosition);
       head.forcedAfter = Map.copyOf(forcedAfter);
-      head.lastNode += LOST_IDS;
+      head.lastNode += Lineage.LOST_IDS;
       head.sequence += LOST_CHANGES;
       head.skipped = head.skipped.with(lastPosition, head.sequence);
-      state.rules = state.rules.skipping(LOST_IDS);
+      state.rules = state.rules.skipping(Lineage.LOST_IDS);
     }
     if (proposal.lossy()) {
-      UnheardTime.beginLineage(head, proposal.generation());
+      UnheardTime.beginLineage(head, proposal.generation(), lastNode);
     }
     head.applied = new Position(proposal.generation(), 0, -1);
     Membership membership = head.membership.without(proposal.dismissed());

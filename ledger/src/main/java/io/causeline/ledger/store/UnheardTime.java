@@ -32,8 +32,8 @@ final class UnheardTime {
   private UnheardTime() {}
 
   /** Notes a recovery from disks that may lack acknowledged entries. */
-  static void beginLineage(Head head, long generation) {
-    head.lineage = new Lineage(generation, head.time);
+  static void beginLineage(Head head, long generation, int lastKeptNode) {
+    head.lineage = new Lineage(generation, head.time, head.time, lastKeptNode);
     head.losingTime = true;
   }
 
@@ -82,7 +82,7 @@ final class UnheardTime {
       new GapWriter(head, writing).add(narrow ? gap.onlyBeforeJoining() : gap);
     }
     if (head.losingTime) {
-      head.lineage = new Lineage(head.lineage.generation(), entry.time());
+      head.lineage = head.lineage.lostThrough(entry.time());
       head.losingTime = false;
       if (OldEntries.doubtsRestoredRoster(entry)) {
         head.advance(View.UNLISTED_UNTIL, Long.MAX_VALUE);

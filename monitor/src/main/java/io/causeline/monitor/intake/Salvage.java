@@ -1,5 +1,9 @@
 package io.causeline.monitor.intake;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import io.causeline.engine.host.Timing;
+import io.causeline.ledger.Lineage;
 import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
 import io.causeline.wire.BatchHeader;
@@ -14,26 +18,31 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Decides how much of its spool a node of the backup hands in after a restore, before it joins
- * anew. The ids of newer nodes are given out again, so a batch that names one would be misread.
+ * Decides how much of its spool a node hands in after a restore, before it joins anew. It stops at
+ * a batch that names a node which the roster lacks, since that one's events would count as absent.
  */
 final class Salvage {
+  /** By then the JVMs that ran through the recovery have found a monitor. */
+  private static final long PEERS_RETURN_MICROS = Timing.PROMISE;
+
   private final BatchReader reader = new BatchReader();
   private final long before;
-  private final int lastKnownNode;
+  private final Lineage lineage;
+  private final Set<Integer> listed;
+  private boolean metStranger;
   private boolean knowsPeers;
   private boolean isOver;
 
   /** It {@code resumes} if the monitors have taken some of the batches already. */
-  Salvage(long lostThrough, List<NodeState> roster, boolean resumes) {
+  Salvage(Lineage lineage, List<NodeState> roster, boolean resumes) {
     knowsPeers = resumes;
-    before = Slices.firstMicro(Slices.of(lostThrough));
-    lastKnownNode =
+    before = Slices.firstMicro(Slices.of(lineage.lostThrough()));
+    this.lineage = lineage;
+    listed =
         roster.stream()
             .filter(node -> node.joinedAt() < before)
-            .mapToInt(NodeState::id)
-            .max()
-            .orElse(0);
+            .map(NodeState::id)
+            .collect(Collectors.toSet());
   }
 
   /**
@@ -49,17 +58,28 @@ final class Salvage {
    * It begins at a batch that lists all the node's peers, and ends at the first that it cannot use.
    */
   boolean takes(BatchHeader header, byte[] batch) {
-    isOver =
-        isOver
-            || Math.max(header.watermark(), header.latest()) >= before
-            || header.notices().stream().anyMatch(notice -> lastNodeIn(notice) > lastKnownNode)
-            || !hasKnownCauses(header, batch);
+    isOver |= Math.max(header.watermark(), header.latest()) >= before;
+    if (!isOver) {
+      metStranger =
+          !header.notices().stream().flatMapToInt(Salvage::nodesIn).allMatch(this::isKnown)
+              || !hasKnownCauses(header, batch);
+      isOver = metStranger;
+    }
     knowsPeers |= header.notices().stream().anyMatch(Notice.Ties.class::isInstance);
     return knowsPeers && !isOver;
   }
 
   boolean isOver() {
     return isOver;
+  }
+
+  /** Whether it ended at a peer that may be about to be taken back, so that another try is due. */
+  boolean mayGoOnSoon(long now) {
+    return metStranger && now - lineage.lostThrough() < PEERS_RETURN_MICROS;
+  }
+
+  private boolean isKnown(int node) {
+    return node <= lineage.lastKeptNode() || listed.contains(node);
   }
 
   private boolean hasKnownCauses(BatchHeader header, byte[] batch) {
@@ -70,31 +90,23 @@ final class Salvage {
     }
     return IntStream.range(0, header.records())
         .mapToLong(reader::cause)
-        .allMatch(cause -> cause == Stamp.UNKNOWN || nodeIn(cause) <= lastKnownNode);
+        .allMatch(cause -> cause == Stamp.UNKNOWN || isKnown(nodeIn(cause)));
   }
 
   private static int nodeIn(long cause) {
     return Stamp.isDated(cause) ? Stamp.datedBy(cause) : Stamp.node(cause);
   }
 
-  private static int lastNodeIn(Notice notice) {
+  private static IntStream nodesIn(Notice notice) {
     if (notice instanceof Notice.Gone gone) {
-      return gone.node();
+      return IntStream.of(gone.node());
     } else if (notice instanceof Notice.Parted parted) {
-      return parted.peer();
+      return IntStream.of(parted.peer());
     } else if (notice instanceof Notice.Associated associated) {
-      return lastOf(associated.peers());
+      return associated.peers().ids();
     } else if (notice instanceof Notice.Ties ties) {
-      return lastOf(ties.inTouch(), ties.parted(), ties.removed());
+      return Stream.of(ties.inTouch(), ties.parted(), ties.removed()).flatMapToInt(NodeRanges::ids);
     }
-    return 0;
-  }
-
-  private static int lastOf(NodeRanges... all) {
-    return Stream.of(all)
-        .filter(nodes -> nodes.runs() > 0)
-        .mapToInt(nodes -> nodes.lastOf(nodes.runs() - 1))
-        .max()
-        .orElse(0);
+    return IntStream.empty();
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.ledger.Lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.report.NodeState;
@@ -19,17 +20,21 @@ import org.junit.jupiter.api.Test;
 class SalvageTest {
   private static final long RECOVERY = 10 * Outage.SALVAGED_MICROS;
 
+  private static final Lineage LINEAGE = new Lineage(1, RECOVERY, 1, 1);
+
   private final BatchWriter writer = new BatchWriter(1);
   private Salvage salvage =
-      new Salvage(RECOVERY, List.of(joined(1, 0), joined(2, 0), joined(3, RECOVERY + 1)), true);
+      new Salvage(LINEAGE, List.of(joined(1, 0), joined(2, 0), joined(3, RECOVERY + 1)), true);
 
   @Test
-  void itEndsAtAMessageFromANodeWhoseIdIsGivenOutAgain() {
+  void itEndsAtAMessageFromANodeThatTheRosterLacks() {
     receiveFrom(2, 10);
     assertThat(takesUpTo(19)).isTrue();
     receiveFrom(3, 20);
     assertThat(takesUpTo(29)).isFalse();
     assertThat(takesUpTo(39)).isFalse();
+    assertThat(salvage.mayGoOnSoon(RECOVERY + 1_000_000)).isTrue();
+    assertThat(salvage.mayGoOnSoon(RECOVERY + 60_000_000)).isFalse();
   }
 
   @Test
@@ -48,7 +53,7 @@ class SalvageTest {
 
   @Test
   void itBeginsOnlyOnceItKnowsThatNoSuchNodeIsAPeer() {
-    salvage = new Salvage(RECOVERY, List.of(joined(1, 0)), false);
+    salvage = new Salvage(LINEAGE, List.of(joined(1, 0)), false);
     assertThat(takesUpTo(9)).isFalse();
     writer.notice(new Notice.Ties(NodeRanges.NONE, NodeRanges.NONE, NodeRanges.NONE, false));
     assertThat(takesUpTo(19)).isTrue();

@@ -135,6 +135,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> takeBackNode(int id, String run, String name) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public boolean allowFounding() {
     return true;
   }

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.answer;
 
+import io.causeline.wire.Slices;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
@@ -186,15 +187,23 @@ public final class KeptSlice {
   }
 
   /**
-   * Whether a node that it lacks has returned or ended. Its pieces may have gone to other monitors.
+   * Whether a node that it lacks has returned or ended, whose pieces may have gone to other
+   * monitors. After a restore, a node of its time can also be listed again.
    */
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
   public boolean aSilenceHasEnded(List<NodeState> latest) {
-    if (latest != roster && !lackedAndSilent(latest).containsAll(lackedAndSilent(roster))) {
+    if (latest != roster
+        && (joinedByItsEnd(latest) > joinedByItsEnd(roster)
+            || !lackedAndSilent(latest).containsAll(lackedAndSilent(roster)))) {
       return true;
     }
     roster = latest;
     return false;
+  }
+
+  private long joinedByItsEnd(List<NodeState> nodes) {
+    long end = Slices.lastMicro(number());
+    return nodes.stream().filter(node -> node.joinedAt() <= end).count();
   }
 
   private IntSet lackedAndSilent(List<NodeState> nodes) {
