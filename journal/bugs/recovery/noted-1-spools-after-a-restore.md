@@ -40,7 +40,7 @@ The ledger now lists such a node again under its own id, if its plan's version a
 | Two newer peers return a moment apart, and the first would stop at the second's id | For 10 s after the recovery, it connects again instead. That delays its new node only if a newer peer is missing |
 | A slice was linked for an earlier spool, and so does not say that this node's records are missing | A slice is sealed anew when the roster gains a node of its time. This was read from the code, and has no test |
 
-**What stays under the recovery's gap,** which keeps the promise:
+**What stays under the recovery's gap (noted-1-ended),** which keeps the promise:
 
 | Spool | Why |
 |---|---|

@@ -1,7 +1,7 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Format;
+import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.OverloadGap;
 import io.causeline.ledger.StoredFindings;

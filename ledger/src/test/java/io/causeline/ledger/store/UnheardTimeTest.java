@@ -115,7 +115,9 @@ class UnheardTimeTest {
     apply(START + 4 * SECOND, new Command.Assign(List.of()));
     apply(START + 5 * SECOND, new Command.Assign(List.of()));
     assertOneGapOver(START, START + 4 * SECOND, false);
-    assertThat(view().lineage()).extracting(Lineage::generation, Lineage::lostThrough).containsExactly(2L, START + 4 * SECOND);
+    assertThat(view().lineage())
+        .extracting(Lineage::generation, Lineage::lostThrough)
+        .containsExactly(2L, START + 4 * SECOND);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.causeline.monitor.intake;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Lineage;
 import io.causeline.report.NodeState;
@@ -14,6 +12,8 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WireException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

@@ -1,8 +1,8 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.ledger.Lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.Lineage;
 import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
 import io.causeline.wire.Actor;

@@ -1,6 +1,5 @@
 package io.causeline.engine.slice.answer;
 
-import io.causeline.wire.Slices;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
@@ -15,6 +14,7 @@ import io.causeline.engine.slice.link.Records;
 import io.causeline.engine.slice.link.SliceCells;
 import io.causeline.report.NodeState;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
