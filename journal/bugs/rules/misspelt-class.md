@@ -22,6 +22,8 @@ A rule whose `when` is misspelt has no trigger to doubt, so the leader keeps a g
 | Count a kind only once an actor has had it | `must be preceded by Payment sends Ack` would be a suspect just when no payment ever started. So a class of that name counts, and so does a shard region's entity type |
 | Have each agent send all its class names | Tens of thousands, for one case: a class that was never sent, of a service that ended before the rule came. That case stays a gap until the service runs again |
 
+**A plug-in's class** is on no class path, so a right rule on one that was never sent kept its gap for good. A JVM that lacks a name now also looks among its loaded classes, after 1, 2 and 4 s and so on, and then each minute.
+
 **Services start apart.** A JVM that lacks another service's classes opens the gap after 5 s. When the class comes, the gap closes as checked with nothing left. `gate` passes over such gaps, since a build's modules run one after another.
 
 ## connectors-17b

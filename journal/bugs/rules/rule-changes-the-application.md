@@ -18,6 +18,9 @@ So a getter may box or cast, and may call another getter on `this`, which is aga
 
 **Immutable is not pure.** `Optional.toString()` and `List.of(x).hashCode()` run the content's code. Values that hold other objects therefore allow only a list of methods that look at their structure.
 
+**Pure is not quick.** A test of the fix stalled a sender for 14 s with `toList()` of a Scala `Range`, and for 7 s with `toBigInteger()` of `1E+9999999`. The first left the list.
+A big number's methods now run only if the number itself is short enough to be read.
+
 **Cost.** The class files are read when a class and a method first meet under a plan, on the application's thread, as loading that class did. The path for each message is unchanged.
 
 **Saying what to add.** A batch has only one value for "unreadable". A second would have changed the format and the engine's comparisons for the sake of a hint. So the agent tells the refused name with its catalog, the ledger keeps

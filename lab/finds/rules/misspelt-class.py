@@ -73,7 +73,7 @@ MISSPELT = {
 }
 RIGHT = f"""
 rule paid {{ {WHEN} must be preceded by {ACK} within 2s }}
-rule unsent {{ never any sends Refund or any sends UUID or dead letter Terminated }}
+rule unsent {{ never any sends Refund or any sends Plug or any sends UUID or dead letter Terminated }}
 rule some-ack {{ {WHEN} must be preceded by any sends Akc(k: k) or Dock receives Ack(k: k) within 2s }}
 """
 LATER = f"""
@@ -101,7 +101,8 @@ def reasons(rule: str) -> str:
 
 faults = []
 with ProgramRun(rules(), "Quay.java") as run:
-    quay = run.start("quay", "Quay")
+    javac(libraries(), run.work / "plug-ins", run.file("Plug.java", "public class Plug {}"))
+    quay = run.start("quay", "Quay", options=[f"-Dplug-ins={run.work / 'plug-ins'}"])
     quay.wait_for("READY")
     quay.tell("paid good\nunpaid bad")
     time.sleep(10)

@@ -1,3 +1,6 @@
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
 import java.util.Scanner;
 import org.apache.pekko.actor.AbstractActor;
 import org.apache.pekko.actor.ActorRef;
@@ -32,7 +35,13 @@ public class Quay {
     }
   }
 
-  public static void main(String[] arguments) {
+  static Class<?> plugIn;
+
+  public static void main(String[] arguments) throws Exception {
+    String plugIns = System.getProperty("plug-ins");
+    if (plugIns != null) {
+      plugIn = new URLClassLoader(new URL[] {Path.of(plugIns).toUri().toURL()}).loadClass("Plug");
+    }
     ActorSystem system = ActorSystem.create("quay");
     ActorRef dock = system.actorOf(Props.create(Dock.class), "dock");
     ActorRef payment = system.actorOf(Props.create(Payment.class), "payment");

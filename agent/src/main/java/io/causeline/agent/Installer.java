@@ -58,6 +58,7 @@ public final class Installer {
     Node.recorder().watchesPeers();
     Node.recorder().locateWith(new CallSites());
     Node.recorder().findSendsWith(new Sends());
+    Node.recorder().findClassesAmong(instrumentation::getAllLoadedClasses);
     installed = true;
     try {
       new Weaver(AllHooks.list()).install(instrumentation);

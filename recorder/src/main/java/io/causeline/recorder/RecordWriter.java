@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.fields.AllowedMethods;
+import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.fields.SendFinder;
@@ -51,12 +52,13 @@ public final class RecordWriter {
   final Ties ties = new Ties(untilShared);
   final FoundNames foundNames = new FoundNames(untilShared);
 
-  /** These three are set before anything is recorded, and only for a real application. */
+  /** These are set before anything is recorded, and only for a real application. */
   public @Nullable Sightings sightings;
 
   @Nullable Locator locator;
   public @Nullable SendFinder sendFinder;
   public AllowedMethods methods = AllowedMethods.ONLY_HARMLESS;
+  public LoadedClasses loadedClasses = new LoadedClasses(() -> new Class<?>[0], foundNames::add);
 
   /** Null while the node is not registered, is switched off, or has closed. */
   private volatile @Nullable Recording recording;

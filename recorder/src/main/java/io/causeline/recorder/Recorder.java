@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.SendFinder;
 import io.causeline.recorder.fields.UnrecordedEvents;
@@ -18,6 +19,7 @@ import io.causeline.wire.Stamp;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -322,6 +324,11 @@ public final class Recorder implements AutoCloseable {
   /** Gives named sends and failures their source lines. Call it before anything is recorded. */
   public void locateWith(Locator locator) {
     recordWriter.locator = locator;
+  }
+
+  /** Lets it find the classes of loaders that name no class path. Call it as early. */
+  public void findClassesAmong(Supplier<Class<?>[]> loaded) {
+    recordWriter.loadedClasses = new LoadedClasses(loaded, recordWriter.foundNames::add);
   }
 
   /** A rule may name the kind before any of its entities has started. */

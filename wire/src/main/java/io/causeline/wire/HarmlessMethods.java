@@ -35,7 +35,9 @@ public final class HarmlessMethods {
           |scala[.]math[.]Big(Decimal|Int)|scala[.]concurrent[.]duration[.]FiniteDuration
           """);
 
-  private static final List<String> IMPURE_OF_VALUES = List.of("intern", "toURL");
+  /** These change or load something, or search for long. */
+  private static final Pattern UNFIT_OF_VALUES =
+      names("intern|toURL|getDisplay.*|nextProbablePrime");
 
   /**
    * Immutable values that hold others. Their {@code toString}, for one, runs those others' code.
@@ -55,7 +57,7 @@ public final class HarmlessMethods {
       names(
           """
           size|length|isEmpty|nonEmpty|is(Defined|Present|Left|Right|Success|Failure)|get|orElseThrow
-          |(head|last)(Option)?|getFirst|getLast|toOption|toList|value|_[0-9]+|keys|keySet|values
+          |(head|last)(Option)?|getFirst|getLast|toOption|value|_[0-9]+|keys|keySet|values
           """);
 
   private static final Pattern BOXING =
@@ -103,7 +105,7 @@ public final class HarmlessMethods {
   private static boolean isPure(String className, String method) {
     return method.equals("getClass")
         || (className.equals("java.lang.Class") && method.matches("get(Simple)?Name"))
-        || (VALUES.matcher(className).matches() && !IMPURE_OF_VALUES.contains(method))
+        || (VALUES.matcher(className).matches() && !UNFIT_OF_VALUES.matcher(method).matches())
         || (HOLDERS.matcher(className).matches() && PURE_OF_HOLDERS.matcher(method).matches());
   }
 

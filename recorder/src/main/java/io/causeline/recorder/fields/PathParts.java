@@ -5,6 +5,7 @@ import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.Shape;
 import io.causeline.wire.TypeNames;
+import io.causeline.wire.Values;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -18,9 +19,14 @@ final class PathParts {
   static PathPart find(Class<?> type, String part, AllowedMethods methods) {
     PathPart found = find(type, part);
     int call = part.indexOf("()");
-    return found == PathPart.ABSENT || call < 0 || methods.allow(type, part.substring(0, call))
-        ? found
-        : PathPart.UNREADABLE;
+    if (found == PathPart.ABSENT || call < 0) {
+      return found;
+    } else if (!methods.allow(type, part.substring(0, call))) {
+      return PathPart.UNREADABLE;
+    }
+    return type.getName().matches("(java|scala)[.]math[.]Big[A-Za-z]+")
+        ? new OfBigNumber(found)
+        : found;
   }
 
   /** For a part that the agent has chosen, and knows to be harmless. */
@@ -131,6 +137,22 @@ final class PathParts {
           : PathPart.ABSENT;
     }
     return ProtobufFields.stored(type, name);
+  }
+
+  /** A few bytes can stand for millions of digits, and a method would work them all out. */
+  private static final class OfBigNumber extends PathPart.Derived {
+    private final Contents contents = new Contents();
+    private final PathPart method;
+
+    OfBigNumber(PathPart method) {
+      this.method = method;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) throws Throwable {
+      boolean isTooLong = Values.normalize(contents.plain(owner)) == Values.UNREADABLE;
+      return isTooLong ? Values.UNREADABLE : method.object(owner);
+    }
   }
 
   private static final class Nested extends PathPart.Derived {

@@ -53,7 +53,7 @@ public final class Sightings {
   /**
    * Writes to a process until it ends, or until the application has closed. Then ends its input.
    */
-  public void feed(Process process, CountDownLatch closed) {
+  public void feed(Process process, CountDownLatch closed, Runnable eachSecond) {
     try (DataOutputStream out = new DataOutputStream(process.getOutputStream())) {
       int written = 0;
       for (boolean last = false; !last; ) {
@@ -67,6 +67,7 @@ public final class Sightings {
             written++;
           }
           out.flush();
+          eachSecond.run();
         } catch (RuntimeException | Error suchAsAFullHeap) {
           // The process must never see its input end while the application goes on recording.
           last = closed.getCount() == 0;

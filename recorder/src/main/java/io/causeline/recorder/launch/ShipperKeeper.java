@@ -2,6 +2,7 @@ package io.causeline.recorder.launch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.function.Predicate.not;
 
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Log;
@@ -10,6 +11,7 @@ import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.ClassPath;
+import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Sightings;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Ring;
@@ -195,7 +197,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
               wantedSince,
               members)
           .write(started.getOutputStream());
-      Sender.daemon(() -> sightings.feed(started, closed), "causeline-catalog").start();
+      LoadedClasses loaded = recordWriter.loadedClasses;
+      Sender.daemon(() -> sightings.feed(started, closed, loaded::tick), "causeline-catalog")
+          .start();
       classes.list();
       for (String line; (line = output.readLine()) != null; ) {
         if (line.startsWith(Shipper.ASSIGN)) {
@@ -205,6 +209,8 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
               assignment,
               classes.namesakesFor(assignment.plan(), recordWriter.sendFinder),
               classes::has);
+          loaded.seek(
+              assignment.plan().allNamesNeeded().stream().filter(not(classes::has)).toList());
           classes.namesWithAClass(assignment.plan()).forEach(sightings::addClass);
           worked = true;
           assigned = true;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Elements;
 import io.causeline.wire.Values;
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -132,6 +133,14 @@ class AllowedMethodsTest {
     if (!path.equals("forever()")) {
       assertThat(read(message, path, refused.get(0))).isNotEqualTo(Values.UNREADABLE);
     }
+  }
+
+  @Test
+  void noMethodRunsOnANumberThatIsTooLongToBeRead() {
+    String path = "it.toBigInteger().signum()";
+
+    assertThat(read(new Box(new BigDecimal("1E+99")), path, "")).isEqualTo(1L);
+    assertThat(read(new Box(new BigDecimal("1E+99999")), path, "")).isEqualTo(Values.UNREADABLE);
   }
 
   @Test
