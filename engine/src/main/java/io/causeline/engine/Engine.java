@@ -388,7 +388,7 @@ public final class Engine {
   }
 
   /**
-   * Makes a monitor put aside what it has not yet taken, up to a time, as if it were overloaded.
+   * Makes a monitor go on at a time, as if the logs had dropped all that it has not yet taken.
    */
   public void skip(int monitor, long to) {
     monitors.get(monitor).keys.skipTo(Slices.of(to));

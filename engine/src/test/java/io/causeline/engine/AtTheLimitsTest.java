@@ -72,7 +72,7 @@ class AtTheLimitsTest {
     var random = new SplittableRandom(seed);
     var config = new EngineConfig(64 << 20);
     config.sliceCellBytesMax = CELL_BYTES;
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, rules(RULES.get(seed % RULES.size()), random.nextInt(16, 33)));
     Entity dock = scene.east.start("Dock", 1);
     IntStream.range(0, 35).forEach(second -> scene.pass(ofSeconds(1)));

@@ -70,7 +70,7 @@ class BurstTest {
   @Test
   void aSliceThatWaitsWhileCheckingIsLateIsArchivedBeforeItsPiecesExpire() throws RuleException {
     var config = new EngineConfig(64 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     config.recordsOfABurst = 1;
     config.searchMicros = 6_000_000;
     // Its checkedThrough is never shown, so checking looks late throughout.

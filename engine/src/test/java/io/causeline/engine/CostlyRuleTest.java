@@ -44,7 +44,7 @@ class CostlyRuleTest {
 
   CostlyRuleTest() throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     scene = new Scene(config, COSTLY + PAID);
     dock = scene.east.start("Dock", 1);
     yard = scene.west.start("Yard", 1);

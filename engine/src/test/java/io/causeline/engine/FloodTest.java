@@ -33,7 +33,7 @@ class FloodTest {
 
   @Test
   void everyViolationGetsAFullReportWhileThereIsTimeToSpare() throws RuleException {
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);
 
     for (int round = 0; round < 15; round++) {
@@ -48,7 +48,7 @@ class FloodTest {
 
   @Test
   void aMonitorThatIsLateMakesFewListsTheRestAndReportsThoseLater() throws RuleException {
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);
     scene.pass(ofSeconds(1));
 
@@ -67,7 +67,7 @@ class FloodTest {
   void aFloodThatMakesAMonitorLateIsNotSearchedAndOtherRulesAre() throws RuleException {
     // So nothing is kept for long enough to be judged again.
     config.searchMicros = 2_000_000;
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene =
         new Scene(config, PAID + "rule silent { never Truck sends Confirm(shipment: s) }");
     scene.pass(ofSeconds(1));
@@ -94,7 +94,7 @@ class FloodTest {
 
   @Test
   void aTriggerThatWasPutOffUnjudgedIsNotReportedIfItHolds() throws RuleException {
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);
     scene.pass(ofSeconds(1));
     Entity dock = scene.east.start("Dock", 1);
@@ -123,7 +123,7 @@ class FloodTest {
 
   @Test
   void aFloodGivesWayWhileTheLedgerIsLateThoughItsMonitorIsNot() throws RuleException {
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);
     scene.pass(ofSeconds(1));
     scene.showCheckedThrough();
@@ -145,7 +145,7 @@ class FloodTest {
 
   @Test
   void searchesThatGiveNoReportLeaveRoomForLateChecking() throws RuleException {
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID.replace("48h", "1s"));
     scene.engine.storeHasRoomFor(10);
     scene.pass(ofSeconds(1));
@@ -160,7 +160,7 @@ class FloodTest {
 
   @Test
   void searchesThatGiveNoReportDoNotProlongAFlood() throws RuleException {
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     config.chainEventsPerSecond = 40_000;
     Scene scene = new Scene(config, PAID.replace("48h", "1s"));
     scene.pass(ofSeconds(1));

@@ -25,7 +25,7 @@ class PacingTest {
   private int slicesLinked;
 
   PacingTest() {
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
   }
 
   @Test

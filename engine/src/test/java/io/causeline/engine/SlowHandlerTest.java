@@ -126,7 +126,7 @@ class SlowHandlerTest {
 
   private static SlowDock besideAnotherRule() throws RuleException {
     EngineConfig config = new EngineConfig(256 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     return new SlowDock(
         new Scene(config, Freight.PAID + "rule r { never Dock receives Load(shipment: s) }"));
   }

@@ -37,7 +37,7 @@ class SlowRoundsTest {
   /** Each hop lies in a slice of its own, and so costs its chain a round of 200 ms. */
   private static Scene releasesAfterHops(int hops) throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     long[] micros = {0};
     config.stopwatch = () -> micros[0] += 1_000;
     Scene scene = new Scene(config, PAID + "rule other { never Truck sends Confirm }");

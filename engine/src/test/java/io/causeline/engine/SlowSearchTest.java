@@ -24,7 +24,7 @@ class SlowSearchTest {
   @Test
   void aChainThatTakesManyRoundsHoldsNothingUpAndComesWhole() throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);
     Scene.Entity dock = releaseAfterManyHops(scene);
     Instant released = scene.now();
@@ -49,7 +49,7 @@ class SlowSearchTest {
   @Test
   void aChainThatIsGivenUpIsAGapAndNoShortReport() throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);
     pass(scene, 10);
     scene.delayMessages(ofMillis(300));
@@ -71,7 +71,7 @@ class SlowSearchTest {
   @Test
   void aChainWhoseStepsWereGivenUpIsNotCalledComplete() throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, CONFIRMED.replace("5 steps or 1h", "3s"));
     pass(scene, 10);
     Scene.Entity truck = scene.west.start("Truck", 7);
@@ -154,7 +154,7 @@ class SlowSearchTest {
   @Test
   void aSlowSearchAcrossASilenceIsLeftToTheLatePass() throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.skipsWhenLate = true;
+    config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);
     scene.east.associatesWith(scene.west);
     pass(scene, 10);

@@ -204,7 +204,7 @@ public final class Exchange {
     starvedAt = delay > Timing.QUICK_RETRY ? now : starvedAt;
     touchWasAtRiskAt = delay > Timing.MONITOR_SILENT / 2 ? now : touchWasAtRiskAt;
     machine.lowerPriority(
-        now - touchWasAtRiskAt < Timing.NODE_SILENT || now - judging.skippedAt() < Timing.PROMISE);
+        now - touchWasAtRiskAt < Timing.NODE_SILENT || judging.isFarBehind());
   }
 
   private boolean isStarved() {

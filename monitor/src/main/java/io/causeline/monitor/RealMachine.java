@@ -195,7 +195,7 @@ final class RealMachine implements Machine, AutoCloseable {
   public EngineConfig engineConfig(boolean forKeys, Lookout lookout) {
     var settings = new EngineConfig(memory.sliceBytes());
     settings.guard = lookout;
-    settings.skipsWhenLate = true;
+    settings.timeIsReal = true;
     settings.slicesMove = true;
     settings.archiveCopies = config.archiveCopies();
     settings.archiveBytes = config.archiveBytes();

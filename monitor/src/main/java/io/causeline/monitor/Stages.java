@@ -319,9 +319,7 @@ public final class Stages {
   private boolean hold(BatchHeader header, byte[] batch) {
     boolean own = assignment.ofSlice(header.slice()).equals(around.peers().self());
     long rosterTime = around.ledger().view().rosterTime();
-    // An overloaded monitor reads little of what it writes, and needs the processor.
-    boolean likelyRead = own && rosterTime - judging().skippedAt() > Timing.PROMISE;
-    boolean held = store.add(header, batch, likelyRead);
+    boolean held = store.add(header, batch, own);
     if (store.hasBacklog()) {
       storeLoop.wake();
     }

@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 /** Puts together this monitor's view of the cluster, without waiting for anything. */
 final class StatusPage {
   private static final long BEHIND_MICROS = 2_500_000;
-  private static final long OVERLOADED_SHOWN_MICROS = 10_000_000;
 
   private final Surroundings around;
   private final Peers peers;
@@ -227,7 +226,7 @@ final class StatusPage {
     if (!standing.able() && judging.held() == 0) {
       return "starting";
     }
-    if (now - judging.skippedAt() < OVERLOADED_SHOWN_MICROS) {
+    if (judging.isFarBehind() && standing.isSaturated()) {
       return "overloaded";
     }
     if (judging.held() == 0 && judging.awaited() == 0) {

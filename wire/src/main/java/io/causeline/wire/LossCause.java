@@ -55,7 +55,7 @@ public record LossCause(Kind kind, String peer, String text) {
       of(Kind.PEER_LEFT_BEHIND, "a node has left a peer with no agent behind");
   public static final LossCause DID_NOT_ARRIVE = of(Kind.DID_NOT_ARRIVE, "they did not arrive");
   public static final LossCause SKIPPED =
-      of(Kind.SKIPPED, "checking fell behind, and this time was put aside");
+      of(Kind.SKIPPED, "checking fell so far behind that the log had dropped this time");
 
   public static final LossCause KILLED =
       of(Kind.KILLED, "it was killed, and only its last sends and receives are sure to be known");

@@ -55,7 +55,7 @@ public final class EngineConfig {
   public int stepCountsInVain = 5;
 
   /** False where time is simulated, since its leaps would read as overload. */
-  public boolean skipsWhenLate;
+  public boolean timeIsReal;
 
   /** Microseconds, by which it tells whose work makes it late. It may stand still. */
   public LongSupplier stopwatch = () -> 0;

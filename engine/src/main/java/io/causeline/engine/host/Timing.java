@@ -16,13 +16,13 @@ public final class Timing {
   /** Short of processor time it opens a gap sooner, since an election and a write take seconds. */
   public static final long OVERDUE_WHILE_STARVED = PROMISE * 60 / 100;
 
-  /** If a skip is coming anyway it does so by now, which leaves 5 s for the leader's death. */
-  public static final long OVERDUE_BEFORE_A_SKIP = PROMISE / 2;
+  /** If checking is about to be late anyway, it does so by now, which leaves 5 s for the leader's death. */
+  public static final long OVERDUE_WHILE_FALLING_BEHIND = PROMISE / 2;
 
   /** While most disks stall it does so at once, since its write may wait for two stalls. */
   public static final long OVERDUE_WHILE_DISKS_STALL = PROMISE * 30 / 100;
 
-  /** A partition that is this late, and does not catch up, puts the time in between aside. */
+  /** A monitor with so long a backlog is overloaded, and its reports are about to be late. */
   public static final long OVERLOADED = PROMISE * 75 / 100;
 
   /** A verdict waits this long for a slow handler or set-up, and is then a suspect under a gap. */

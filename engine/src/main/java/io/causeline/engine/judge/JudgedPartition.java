@@ -30,8 +30,6 @@ public final class JudgedPartition {
   /** Whether this is a second pass, which has yet to catch up with the first. */
   public boolean isLate;
 
-  /** Whether a second pass will check the time that this one has put aside. */
-  public boolean skipsAreCheckedLate;
 
   /** Whether a node is back from a silence, which a second pass will check. */
   public IntPredicate silenceIsCheckedLate = node -> false;

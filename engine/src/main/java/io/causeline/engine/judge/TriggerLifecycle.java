@@ -600,9 +600,7 @@ final class TriggerLifecycle {
   /** A correct flow whose event has not been read looks like a violation until then. */
   private boolean awaitsLateCheck(Trial trial, Doubt doubt) {
     Loss culprit = suspicion.culprit(trial, doubt);
-    return (culprit != null && key.scope.silenceIsCheckedLate.test(culprit.node()))
-        || (key.scope.skipsAreCheckedLate
-            && key.coverage.wasSkipped(trial.from, key.moment.frontier()));
+    return culprit != null && key.scope.silenceIsCheckedLate.test(culprit.node());
   }
 
   /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */

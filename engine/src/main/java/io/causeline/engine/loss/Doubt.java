@@ -13,7 +13,7 @@ public enum Doubt {
       Cause.UNREADABLE, "an event that could change the verdict has an unreadable field or id"),
   FORGOTTEN(
       Cause.NEAR_SKIP,
-      "events that could change the verdict were put aside, or not kept by any monitor"),
+      "events that could change the verdict were not kept by any monitor"),
   ORDER(Cause.ORDER_UNKNOWN, "the order of two events could not be found"),
   SEARCH(Cause.OVER_BUDGET, "the search for the order of two events ran over its budget"),
   EXPIRED(

@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import io.causeline.wire.LossCause;
+import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -29,7 +31,6 @@ final class Collector {
   private final Questions questions;
   private final LateChecking lateChecking;
   private final LateProof lateProof;
-  private final Jobs jobs;
 
   /**
    * Readers have been told that every violation which was settled by then has a report or a gap.
@@ -45,15 +46,13 @@ final class Collector {
       Tally tally,
       Questions questions,
       LateChecking lateChecking,
-      LateProof lateProof,
-      Jobs jobs) {
+      LateProof lateProof) {
     this.plan = plan;
     this.gaps = gaps;
     this.tally = tally;
     this.questions = questions;
     this.lateChecking = lateChecking;
     this.lateProof = lateProof;
-    this.jobs = jobs;
   }
 
   /** {@code latestTold} is a {@code checkedThrough} that may be later than the situation's. */
@@ -62,10 +61,6 @@ final class Collector {
         Math.max(
             latestTold,
             Math.max(situation.flaggedThrough(), Collections.min(situation.checkedThrough())));
-    jobs.visit(
-        all,
-        all.stream().anyMatch(each -> each.pass.skippedThrough() != 0),
-        (each, visit) -> each.pass.flagSkipped(visit, situation.now(), covered(each)));
     List<Report> reports = new ArrayList<>();
     List<ViolatedTrigger> violated = new ArrayList<>();
     List<String> cleared = new ArrayList<>();
@@ -188,7 +183,13 @@ final class Collector {
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
-    output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
+    // The leader's gap shows no suspects, so a partition that is behind it still does.
+    output.unchecked.removeIf(
+        trigger ->
+            gaps.isCovered(
+                trigger,
+                trigger.suspect() == null ? covered : partition.covered,
+                situation.openSince()));
     output.unchecked.removeIf(
         trigger ->
             pass.scope.isLate
@@ -205,8 +206,11 @@ final class Collector {
       output.unchecked.removeIf(trigger -> trigger.doubt() == Doubt.REMOVED);
     }
     output.unchecked.forEach(trigger -> gaps.add(trigger, checkedAgainFrom));
-    output.unjudged.forEach(
-        stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));
+    for (Unjudged stretch : output.unjudged) {
+      // The leader's gap says only that reports may come late, and these never will.
+      long from = stretch.cause().equals(LossCause.SKIPPED) ? partition.covered : covered;
+      gaps.add(stretch, partition.number, from, situation.openSince());
+    }
     output.reports.clear();
     output.violated.clear();
     output.cleared.clear();

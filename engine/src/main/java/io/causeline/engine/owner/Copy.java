@@ -36,10 +36,9 @@ final class Copy {
   final KeptBytes snapshot;
   final long slice;
 
-  /** The nodes whose pieces were missing, and whether any slice was put aside. */
+  /** The nodes whose pieces were missing. */
   final IntSet nodes = new IntOpenHashSet();
 
-  boolean skipped;
 
   /** Whether a clause has given way, or a slow search got a gap. */
   boolean gaveWay;
@@ -81,7 +80,7 @@ final class Copy {
 
   /** Whether a late pass could read anything that the present pass has not. */
   boolean isDue() {
-    return skipped || gaveWay || nodes.size() > awaited.size();
+    return gaveWay || nodes.size() > awaited.size();
   }
 
   /** Takes over the work of a later copy. */
@@ -90,7 +89,6 @@ final class Copy {
       nodes.addAll(later.nodes);
       awaited.addAll(later.awaited);
       silent.addAll(later.silent);
-      skipped |= later.skipped;
       gaveWay |= later.gaveWay;
       holes.putAll(later.holes);
       lastLackAt = Math.max(lastLackAt, later.lastLackAt);
@@ -158,7 +156,7 @@ final class Copy {
     copy.saved = true;
     out.varint(copy.slice)
         .varint(copy.lastLackAt)
-        .int8((copy.skipped ? 1 : 0) | (copy.gaveWay ? 2 : 0));
+        .int8(copy.gaveWay ? 1 : 0);
     out.varint(copy.nodes.size());
     copy.nodes.forEach(out::varint);
     out.varint(copy.awaited.size());
@@ -182,9 +180,7 @@ final class Copy {
                 : Objects.requireNonNull(earlier).snapshot,
             in.varint());
     copy.lastLackAt = in.varint();
-    int flags = in.int8();
-    copy.skipped = (flags & 1) != 0;
-    copy.gaveWay = (flags & 2) != 0;
+    copy.gaveWay = in.int8() != 0;
     copy.nodes.addAll(in.list(ByteReader::count));
     copy.awaited.addAll(in.list(ByteReader::count));
     if (earlier != null && stored == Stored.IN_AN_EARLIER_ONE) {

@@ -77,13 +77,6 @@ final class Jobs {
     return IntStream.range(0, items.size()).mapToObj(made::get).toList();
   }
 
-  /** Does something to the keys of each partition. */
-  void visit(List<Partition> partitions, boolean isMuch, BiConsumer<Partition, Visit> task) {
-    forEach(
-        partitions.size(),
-        isMuch,
-        (thread, item) -> task.accept(partitions.get(item), workers[thread].visit));
-  }
 
   void run(List<Job> jobs, boolean isBehind) {
     long lateUntil = stopwatch.getAsLong() + MICROS_FOR_LATE_SEARCHES;
@@ -117,11 +110,4 @@ final class Jobs {
     team.forEach(jobs.size() - done, (thread, item) -> task.run(thread, done + item));
   }
 
-  private void forEach(int items, boolean isMuch, Team.Task task) {
-    if (isMuch) {
-      team.forEach(items, task);
-    } else {
-      IntStream.range(0, items).forEach(item -> task.run(0, item));
-    }
-  }
 }

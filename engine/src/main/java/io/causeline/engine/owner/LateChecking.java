@@ -107,7 +107,7 @@ final class LateChecking {
   }
 
   /** Call it before a partition's pass takes a slice. */
-  void beforeTaking(Partition partition, Delivery delivery) {
+  void beforeTaking(Partition partition, Delivery delivery, long present) {
     Outline outline = delivery.outline;
     long until = Slices.lastMicro(outline.extent().lastSlice());
     for (Announcement announcement : outline.announcements()) {
@@ -118,7 +118,7 @@ final class LateChecking {
     if (partition.owesLateCheck() && awaitsAll(partition, outline.extent().lacking())) {
       cells.keep(delivery);
     }
-    long keptFrom = partition.pass.moment.frontier() - outline.retentionMicros();
+    long keptFrom = present - outline.retentionMicros();
     Copy copy = partition.copy;
     Pass late = partition.latePass;
     if (copy != null) {
@@ -137,6 +137,19 @@ final class LateChecking {
     addReserves(partition, outline.retentionMicros());
     // The log must not drop the first slices before it has heard that they are needed.
     goBackBeforeRecovery(partition, keptFrom + Timing.PROMISE);
+  }
+
+  /** Nothing before this slice can be checked late any more, since the logs have dropped it. */
+  void giveUpBefore(Partition partition, long slice) {
+    Copy copy = partition.copy;
+    Pass late = partition.latePass;
+    if (copy != null && (late == null ? copy.slice : late.nextSlice) < slice) {
+      stop(partition);
+      partition.copy = copy.successor(Slices.firstMicro(slice));
+    }
+    if (partition.parked != null && partition.parked.slice < slice) {
+      partition.parked = partition.parked.successor(Slices.firstMicro(slice));
+    }
   }
 
   /** After a restore, each node of the backup hands in its spool, and then ends. */
@@ -168,9 +181,9 @@ final class LateChecking {
 
   /** The log keeps what a copy needs beyond its age, as far as it has room. */
   private boolean outlastsLog(Copy copy, long nextSlice) {
-    // To read skipped time without a node would state new gaps for time long passed.
+    // To read that time again without a node would state new gaps for time long passed.
     boolean isOfUse =
-        copy.skipped || copy.gaveWay
+        copy.gaveWay
             ? copy.awaited.isEmpty()
             : copy.nodes.intStream().anyMatch(node -> mayTellMore(node, copy));
     return isOfUse
@@ -253,12 +266,6 @@ final class LateChecking {
     return copy != null && copy.awaited.contains(node);
   }
 
-  void beforeSkipping(Partition partition, long toSlice) {
-    Copy copy = lack(partition, Slices.firstMicro(toSlice));
-    if (copy != null) {
-      copy.skipped = true;
-    }
-  }
 
   /** Call it before each turn. What is then given up for want of time is finished late. */
   void beforeGivingWay(List<Partition> all, Jobs jobs) {
@@ -269,7 +276,7 @@ final class LateChecking {
   }
 
   /** Large copies that were made one after the other would stop the checking for seconds. */
-  void copyTogether(List<Partition> partitions, Jobs jobs) {
+  private void copyTogether(List<Partition> partitions, Jobs jobs) {
     List<Partition> large = new ArrayList<>(0);
     long bytes = 0;
     for (Partition each : partitions) {
@@ -383,7 +390,6 @@ final class LateChecking {
     Copy copy = partition.copy;
     Pass late = partition.latePass;
     long frontier = partition.pass.moment.frontier();
-    partition.pass.scope.skipsAreCheckedLate = copy != null && copy.skipped;
     partition.pass.scope.silenceIsCheckedLate =
         node ->
             copy != null && copy.silent.contains(node) && hasStatus(node, NodeState.Status.LIVE);
@@ -463,7 +469,7 @@ final class LateChecking {
   }
 
   private boolean hasJustReturned(Copy copy, long frontier) {
-    return config.skipsWhenLate
+    return config.timeIsReal
         && frontier < copy.lastHoleAt + Timing.NODE_SILENT
         && copy.silent.intStream().anyMatch(node -> hasStatus(node, NodeState.Status.LIVE))
         && copy.silent
@@ -490,7 +496,6 @@ final class LateChecking {
     partition.latePass = null;
     partition.checkedGaps.add(copy.gaps.closed(), partition.covered);
     partition.copies().forEach(each -> each.dropReservesAfter(copy.slice));
-    copy.skipped = false;
     copy.gaveWay = false;
     copy.nodes.retainAll(copy.awaited);
     copy.silent.retainAll(copy.awaited);

@@ -12,7 +12,7 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Measures how late a monitor is, once in each turn, and decides all that follows from that. As the
- * lag grows, late checking pauses, then costly clauses give way, and then time is put aside.
+ * lag grows, late checking pauses, and then costly clauses give way. Beyond that, slices wait in the log.
  *
  * <p>Lag counts from the time at which a slice could be sealed. Waiting for a node, for a slow
  * handler or for a few long searches is no lag, since doing less would not shorten it. See
@@ -41,18 +41,17 @@ final class Pacing {
   final StoredProgress stored;
 
   final Flood flood;
-  final Skips skips = new Skips();
 
   private final boolean timeIsReal;
   private final LongSupplier stopwatch;
   private final Questions questions;
   private final Plan plan;
   private final ClauseAllowances limits;
-  private final ObjLongConsumer<Partition> skip;
   private long turnBegunAt;
   private long turnMicros;
   private double busyShare;
   private long lag;
+  private long backlog;
   private long workedThrough;
   private long steadySince;
   private long gaveWayAt;
@@ -64,21 +63,18 @@ final class Pacing {
   private boolean hasBacklog;
   private boolean wasInTime;
 
-  /** {@code skip} makes a partition go on from a slice, unless it has come that far. */
   Pacing(
       EngineConfig config,
       Plan plan,
       ClauseAllowances limits,
       Questions questions,
       FetchedRoom fetched,
-      Letters toKeys,
-      ObjLongConsumer<Partition> skip) {
-    timeIsReal = config.skipsWhenLate;
+      Letters toKeys) {
+    timeIsReal = config.timeIsReal;
     stopwatch = config.stopwatch;
     this.questions = questions;
     this.plan = plan;
     this.limits = limits;
-    this.skip = skip;
     stored = new StoredProgress(toKeys);
 
     flood = new Flood(limits, config.chainBytesMax, fetched);
@@ -92,7 +88,7 @@ final class Pacing {
     }
     long now = situation.now();
     long present = situation.rosterTime();
-    skipWhereLate(all, present);
+    reviewLateness(all, present);
     // After a clause has given way, they are few only because of that.
     boolean searchesAreFew =
         now - gaveWayAt > Timing.PROMISE
@@ -117,6 +113,7 @@ final class Pacing {
       allStored = Math.max(allStored, partition.sealableAt(inLedger));
     }
     lag = Math.max(0, present - done);
+    backlog = Math.max(0, present - covered);
     workedThrough = Math.min(done, allStored);
 
     flood.review(all, now, done, inLedger == 0 ? now : allStored);
@@ -199,25 +196,23 @@ final class Pacing {
     }
   }
 
-  private void skipWhereLate(List<Partition> all, long present) {
-
+  private void reviewLateness(List<Partition> all, long present) {
     hasBacklog = false;
     for (Partition partition : all) {
       Lateness lateness = partition.lateness;
-      long reached = partition.sealableAt(partition.frontier());
-      skip.accept(partition, lateness.review(present, partition.covered, reached));
-
-      hasBacklog |= present - reached > Timing.OVERLOADED / 2;
-    }
-    skips.follow(skips.ownTarget());
-    for (Partition partition : all) {
-      Lateness lateness = partition.lateness;
-      long reached = partition.sealableAt(partition.frontier());
-      skip.accept(partition, lateness.follow(present, reached, skips.anyTarget()));
-      partition.pass.answersOverdueBefore =
+      Pass pass = partition.pass;
+      lateness.review(present, partition.frontier());
+      hasBacklog |= lateness.hasBacklog(partition.frontier());
+      pass.isCatchingUp = lateness.isCatchingUp();
+      pass.answersOverdueBefore =
           lateness.answersOverdueBefore(
-              partition.covered, partition.pass.moment.frontier(), partition.pass.vouchingMargin());
+              partition.covered, pass.moment.frontier(), pass.vouchingMargin());
     }
+  }
+
+  /** As {@link #lag}, but a replay of time that an earlier owner has judged does not count. */
+  long backlog() {
+    return backlog;
   }
 
   long lag() {
@@ -250,8 +245,4 @@ final class Pacing {
     return flood.mayGiveWay() || limits.mayGiveWay();
   }
 
-  /** How many slices are worth asking for ahead. */
-  int reach(long present, long frontier) {
-    return timeIsReal ? skips.slicesWithinReach(present, frontier) : Integer.MAX_VALUE;
-  }
 }

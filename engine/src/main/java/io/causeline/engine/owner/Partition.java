@@ -96,7 +96,7 @@ final class Partition {
     return lateness.sealableAt(time + pass.scope.coverage.clocks.skewSince(time));
   }
 
-  /** How far its first pass has come, with what that has just put aside. */
+  /** How far its first pass has come, with what that has just skipped. */
   long frontier() {
     return Math.max(pass.moment.frontier(), pass.skippedThrough());
   }

@@ -66,6 +66,9 @@ final class Pass {
 
   boolean isBehind;
 
+  /** While it has a backlog, an answer that is slow is waited for, and not taken for lost. */
+  boolean isCatchingUp;
+
   /** A late pass waits before this slice, until the records that it lacks have come. */
   long stopsAt = Long.MAX_VALUE;
 
@@ -94,8 +97,6 @@ final class Pass {
   private long unknownStepsUntil;
 
   private long sweptAt;
-  private long flaggedSkipsThrough;
-  private long skipSeenAt = Long.MAX_VALUE;
 
   /** A key that waits only gathers events, so a hot one must stop the slices before it is full. */
   private final LongSet largeRowsWaiting = new LongOpenHashSet(0);
@@ -230,36 +231,11 @@ final class Pass {
     nextSlice = slice;
   }
 
-  /** The end of what it has just put aside, until it has taken the next slice; otherwise 0. */
+  /** The end of what it has just skipped, until it has taken the next slice; otherwise 0. */
   long skippedThrough() {
     return losses.hasJustSkipped() ? Slices.firstMicro(nextSlice) - 1 : 0;
   }
 
-  /**
-   * The next slice flags the matches that a skip touches, and this does if that slice keeps it
-   * waiting. Doing both at each skip would add a look at all keys to the overload.
-   *
-   * @param covered violations that were settled by then have a report or a gap
-   */
-  void flagSkipped(Visit visit, long now, long covered) {
-    long end = skippedThrough();
-    if (end <= flaggedSkipsThrough) {
-      skipSeenAt = Long.MAX_VALUE;
-      return;
-    }
-    skipSeenAt = Math.min(skipSeenAt, now);
-    if (now - skipSeenAt < Timing.RETRY && now - covered < Timing.OVERDUE) {
-      return;
-    }
-    flaggedSkipsThrough = end;
-    hasNews = true;
-    var endOfSkip = new Moment(moment.lastSlice(), end, moment.frontier(), moment.horizon());
-    for (long key : rows.keysWithTrigger()) {
-      rows.load(key, visit.row);
-      visit.flagSkipped(scope, endOfSkip);
-      rows.store(visit.row, true, Rows.AS_BEFORE);
-    }
-  }
 
   /**
    * Goes on with the keys whose answers have come. A late pass leaves the rest of them to the next

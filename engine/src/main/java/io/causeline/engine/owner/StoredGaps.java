@@ -23,6 +23,9 @@ public final class StoredGaps {
   public static final String OVERLOADED =
       "checking fell behind under overload, so reports may come late";
 
+  public static final String AFTER_OUTAGE =
+      "checking is catching up after an outage of the monitors, so reports may come late";
+
   /** The doubts that more time, or records that come late, can end. */
   private static final Set<Cause> PASSING =
       EnumSet.of(
@@ -90,7 +93,7 @@ public final class StoredGaps {
       return proof.leftUnder(gap, partition);
     } else if (from > partition.adoptedAt) {
       return OptionalLong.empty();
-    } else if (gap.cause() == Cause.SKIPPED || gap.cause() == Cause.NODE_SILENT) {
+    } else if (gap.cause() == Cause.NODE_SILENT) {
       return proof.leftUnder(gap, partition);
     } else if (!PASSING.contains(gap.cause())
         || partition.copies().stream().anyMatch(copy -> !copy.awaited.isEmpty())) {

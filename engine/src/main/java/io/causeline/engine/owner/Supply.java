@@ -42,6 +42,7 @@ final class Supply {
 
   private final Request.Purpose purpose;
   private final EngineConfig config;
+  private final LogStarts logStarts;
   private final @Nullable KeptCells kept;
   private final NavigableMap<Long, Order> orders = new TreeMap<>();
   private long withdrawnBefore;
@@ -51,7 +52,8 @@ final class Supply {
   private long followers;
 
   /** What {@code kept} has is not asked for. */
-  Supply(Request.Purpose purpose, EngineConfig config, @Nullable KeptCells kept) {
+  Supply(Request.Purpose purpose, EngineConfig config, LogStarts logStarts, @Nullable KeptCells kept) {
+    this.logStarts = logStarts;
     this.kept = kept;
     this.purpose = purpose;
     this.config = config;
@@ -91,12 +93,11 @@ final class Supply {
   }
 
   /**
-   * Drops what no pass needs any more, and asks for what is missing or overdue, within {@code
-   * reach} slices. The cells of the partitions that are {@code followers} come along.
+   * Drops what no pass needs any more, and asks for what is missing or overdue. The cells of the partitions that are {@code followers} come along.
    */
-  void request(List<Pass> passes, long followers, int reach, Situation situation, Letters letters) {
+  void request(List<Pass> passes, long followers, Situation situation, Letters letters) {
     long room = Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1));
-    long ahead = quiet ? 1 : Math.max(1, Math.min(reach, room));
+    long ahead = quiet ? 1 : Math.max(1, room);
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
     NavigableMap<Long, Long> cursors = new TreeMap<>();
     passes.forEach(
@@ -119,7 +120,7 @@ final class Supply {
         .removeIf(
             entry ->
                 !wanted.containsKey(entry.getKey())
-                    && ((entry.getValue().deliveries.isEmpty() && reach >= room)
+                    && (entry.getValue().deliveries.isEmpty()
                         || cursors.floorKey(entry.getKey()) == null
                         || entry.getKey() - cursors.floorKey(entry.getKey())
                             >= config.slicesAhead));
@@ -138,7 +139,7 @@ final class Supply {
     }
   }
 
-  /** After a skip, slices that were asked for must not be linked for nothing. */
+  /** After a skip or a move, slices that were asked for must not be linked for nothing. */
   private void withdraw(long before, Letters letters) {
     if (before != withdrawnBefore) {
       withdrawnBefore = before;
@@ -166,7 +167,7 @@ final class Supply {
     if (missing == 0) {
       return;
     }
-    String owner = situation.owners().ofSlice(slice);
+    String owner = logStarts.keeperOf(slice, situation.owners());
     long waited = situation.now() - Math.max(order.askedAt, Slices.lastMicro(slice));
     // No slice is sealed before the ledger has passed its end, which when idle takes a second.
     boolean due = awaited && Slices.lastMicro(slice) <= situation.rosterTime();

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -60,6 +61,12 @@ final class Waiting {
   /** Whether it holds its partition up for too long. */
   boolean holdsUp() {
     return !underGap && moment.previousFrontier() < pass.answersOverdueBefore;
+  }
+
+  /** Whether it goes without an answer for which it has waited so long. */
+  boolean givesUp(long waitedMicros) {
+    boolean isPatient = pass.isCatchingUp && !pass.isClosed();
+    return isOverdue() || (waitedMicros >= Timing.ANSWER_AWAITED && !isPatient);
   }
 
   /** Whether it must go without the answers that it still lacks. */

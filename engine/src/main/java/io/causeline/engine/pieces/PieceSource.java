@@ -15,6 +15,11 @@ public interface PieceSource {
    */
   boolean fetchMissing(long slice, List<NodeState> missing);
 
+  /** All slices before this one have been dropped, and are not taken again. */
+  default long firstKept() {
+    return 0;
+  }
+
   /** How long a piece that comes now will be kept, at the present rate. */
   long retentionMicros();
 

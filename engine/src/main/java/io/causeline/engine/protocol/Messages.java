@@ -57,7 +57,9 @@ public final class Messages {
     /** From one key's owner to all: the earliest slice that its late passes have yet to take. */
     LATE_AT,
     /** To a key's owner: a slice that it has asked for again, and that still waits for a node. */
-    UNSEALED
+    UNSEALED,
+    /** To a key's owner that has asked for an earlier one: the first slice that a log still has. */
+    LOG_START
   }
 
   private static final Part[] PARTS = Part.values();

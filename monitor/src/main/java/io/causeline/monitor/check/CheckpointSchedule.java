@@ -17,31 +17,21 @@ final class CheckpointSchedule {
   /** A monitor that is no busier than this replays fast, so its large ones need come no sooner. */
   private static final int LIGHT_PERCENT = 25;
 
-  /** While checking is late, catching up comes before a large checkpoint for this long. */
-  private static final long PUT_OFF_MICROS = LARGE_CHECKPOINT_MICROS;
 
-  /** A burst's state waits longer, by its size. Three disks take it, and the ledger shares them. */
-  private static final int BYTES_A_MICRO_WHILE_LATE = 12;
 
-  /** While time is being put aside, a takeover could not replay from a recent one either. */
-  private static final long PUT_OFF_UNDER_OVERLOAD_MICROS = 2 * Timing.PROMISE;
 
   private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
 
   private final long[] dueAt = new long[Keys.PARTITIONS];
 
-  /** Large checkpoints that were put off must not all come in one turn. */
+  /** Large checkpoints must not all come in one turn. */
   private long nextLargeAt;
 
   /** {@code putOff} is how long a large checkpoint waits beyond its time. */
   record Pace(boolean idle, long putOff) {
-    /** {@code wholeBytes} is the size of all partitions' latest whole checkpoints. */
-    static Pace of(
-        boolean idle, boolean late, boolean overloaded, long wholeBytes, int loadPercent) {
-      long inTime = loadPercent <= LIGHT_PERCENT ? CHECKPOINT_MICROS - LARGE_CHECKPOINT_MICROS : 0;
-      long bySize = Math.min(PUT_OFF_UNDER_OVERLOAD_MICROS, wholeBytes / BYTES_A_MICRO_WHILE_LATE);
-      long whileLate = Math.max(PUT_OFF_MICROS, bySize);
-      return new Pace(idle, overloaded ? PUT_OFF_UNDER_OVERLOAD_MICROS : late ? whileLate : inTime);
+    static Pace of(boolean idle, int loadPercent) {
+      return new Pace(
+          idle, loadPercent <= LIGHT_PERCENT ? CHECKPOINT_MICROS - LARGE_CHECKPOINT_MICROS : 0);
     }
   }
 

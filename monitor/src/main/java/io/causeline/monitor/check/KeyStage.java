@@ -69,7 +69,6 @@ public final class KeyStage {
   private int failures;
   private long failedAt;
   private long skipsCounted;
-  private long skippedAt;
   private long costsTakenAt;
   private volatile MonitorState.Judging judging = MonitorState.Judging.NONE;
   private volatile boolean stuck;
@@ -216,21 +215,16 @@ public final class KeyStage {
     if (assigned.isOf(view)) {
       partitions.arrange(engine, assigned, situation, failures < FAILURES_WITH_CHECKPOINTS);
       mailbox.drainTo(engine::receive);
-      around
-          .peers()
-          .live()
-          .forEach(peer -> engine.anotherSkippedTo(peer.standing().judging().skippedTo()));
       engine.storeIsBehind(findingsQueue.isFull());
       engine.storeHasRoomFor(findingsQueue.room());
       Findings findings = engine.tick(situation);
       findingsQueue.add(findings, around.ledger().view().promisedThrough());
       reviewGaps(engine, view, now);
-      partitions.checkpoint(engine, now, idle, Surroundings.isLate(view), loadPercent.getAsInt());
+      partitions.checkpoint(engine, now, idle, loadPercent.getAsInt());
       findingsQueue.follow(now, view.overallCheckedThrough());
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {
-      skippedAt = now;
-      around.counters().warn(Counters.Count.SKIPS, "checking is too late, and puts time aside");
+      around.counters().warn(Counters.Count.SKIPS, "checking is so late that the log has dropped unchecked time");
     }
     workedThrough = engine.workedThrough();
     ownWorkDoneThrough = now - engine.ownLagMicros();
@@ -241,8 +235,7 @@ public final class KeyStage {
             engine.frontier(),
             engine.needsFrom(),
             engine.waitsFrom(),
-            skippedAt,
-            engine.skippedTo());
+            engine.backlogMicros());
     stateBytes = engine.stateBytes();
     followLateChecking(engine);
     if (now - costsTakenAt >= COSTS_EVERY_MICROS) {

@@ -104,20 +104,12 @@ final class Partitions {
   }
 
   /** Takes the checkpoints that are due. */
-  void checkpoint(KeyOwner engine, long now, boolean idle, boolean late, int loadPercent) {
-    boolean overloaded = now - Slices.firstMicro(engine.skippedTo()) < Timing.PROMISE;
+  void checkpoint(KeyOwner engine, long now, boolean idle, int loadPercent) {
     expectedBytes = 0;
-    long wholeBytes =
-        late
-            ? all.stream()
-                .filter(it -> engine.holds(it.number))
-                .mapToLong(it -> it.wholeBytes)
-                .sum()
-            : 0;
     List<Integer> due =
         schedule.takeDue(
             now,
-            CheckpointSchedule.Pace.of(idle, late, overloaded, wholeBytes, loadPercent),
+            CheckpointSchedule.Pace.of(idle, loadPercent),
             engine.threads(),
             number -> all.get(number).wholeBytes > LARGE_BYTES,
             number -> engine.holds(number) && admit(all.get(number)));

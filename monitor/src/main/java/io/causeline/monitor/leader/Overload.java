@@ -1,5 +1,7 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.engine.owner.StoredGaps;
+import io.causeline.ledger.OverloadGap;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.MonitorState;
@@ -12,7 +14,7 @@ import java.util.Objects;
  * open a gap. Every monitor follows this, so that a new leader knows it at once.
  */
 public final class Overload {
-  /** After a skip the monitors are up to date for a moment, and as overloaded as before. */
+  /** A stall of the ledger or the disks is likely to come again within this time. */
   private static final long REMEMBERED_MICROS = 2 * Timing.PROMISE;
 
   /** After waiting for a node, monitors are saturated for a moment by what has piled up. */
@@ -24,7 +26,8 @@ public final class Overload {
   private long ledgerWasSlowAt;
   private long takeoverAt;
   private long disksStalledAt;
-  private boolean skipping;
+  private boolean farBehind;
+  private boolean followsOutage;
   private long lagMax = Long.MAX_VALUE;
 
   /**
@@ -37,8 +40,14 @@ public final class Overload {
       View view, Map<String, MonitorState> live, long now, long sinceOutage, long starvedAt) {
     List<MonitorState> workers =
         view.workers().stream().map(live::get).filter(Objects::nonNull).toList();
-    skipping =
-        live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < REMEMBERED_MICROS);
+    // What an outage has made late already gets the usual time from its end.
+    farBehind =
+        sinceOutage >= Timing.OVERLOADED
+            && live.values().stream().anyMatch(it -> it.judging().isFarBehind());
+    boolean outageEnds = sinceOutage > 0 && sinceOutage < Timing.RETRY && !view.isUnderOpenGap();
+    followsOutage =
+        (followsOutage || outageEnds)
+            && now - view.overallCheckedThrough() >= OverloadGap.CAUGHT_UP_MICROS;
     // A backlog from an outage is late already. But a ledger that overload has brought to a
     // standstill leaves the workers idle, so their saturation is remembered.
     boolean saturated =
@@ -47,7 +56,7 @@ public final class Overload {
       saturatedSince = now - saturatedAt > Timing.GIVING_WAY ? now : saturatedSince;
       saturatedAt = now;
     }
-    boolean overloaded = skipping || now - saturatedAt < Timing.OVERLOADED;
+    boolean overloaded = farBehind || now - saturatedAt < Timing.OVERLOADED;
     if (workers.size() < view.workers().size()
         || workers.stream().anyMatch(it -> it.judging().awaited() != 0)) {
       takeoverAt = now;
@@ -64,27 +73,32 @@ public final class Overload {
       lagMax = Timing.OVERDUE_WHILE_DISKS_STALL;
     } else if (!overloaded) {
       lagMax = Long.MAX_VALUE;
-    } else if (skipping) {
-      lagMax = Timing.OVERDUE_BEFORE_A_SKIP;
+    } else if (farBehind) {
+      lagMax = Timing.OVERDUE_WHILE_FALLING_BEHIND;
     } else {
       boolean lasts = saturatedAt - saturatedSince >= BRIEF_MICROS;
       boolean slow = now - Math.max(lasts ? starvedAt : 0, ledgerWasSlowAt) < REMEMBERED_MICROS;
       // In a takeover the lag grows for some seconds, and then falls.
       double lasting = !lasts || now - takeoverAt < Timing.PROMISE ? 0 : Math.min(1, growth);
       lagMax =
-          Math.min(slow ? Timing.OVERDUE_WHILE_STARVED : Timing.OVERLOADED, lagBeforeSkip(lasting));
+          Math.min(slow ? Timing.OVERDUE_WHILE_STARVED : Timing.OVERLOADED, lagBeforeOverload(lasting));
     }
   }
 
-  /** The lag from which a skip is no further away than the longest election that is allowed for. */
-  private static long lagBeforeSkip(double growth) {
-    long election = Timing.PROMISE - Timing.OVERDUE_BEFORE_A_SKIP;
+  /** The lag from which overload is no further away than the longest election that is allowed for. */
+  private static long lagBeforeOverload(double growth) {
+    long election = Timing.PROMISE - Timing.OVERDUE_WHILE_FALLING_BEHIND;
     return Math.max(
-        Timing.OVERDUE_BEFORE_A_SKIP, Timing.OVERLOADED - (long) (growth * (double) election));
+        Timing.OVERDUE_WHILE_FALLING_BEHIND, Timing.OVERLOADED - (long) (growth * (double) election));
   }
 
-  boolean isSkipping() {
-    return skipping;
+  boolean isFarBehind() {
+    return farBehind;
+  }
+
+  /** Why checking is behind, in the words of the open gap. */
+  String reason() {
+    return followsOutage ? StoredGaps.AFTER_OUTAGE : StoredGaps.OVERLOADED;
   }
 
   /** The age of {@code checkedThrough} at which the open gap is due. */

@@ -53,7 +53,7 @@ public final class Staffing {
   /** How the cluster's checking stands. */
   enum Strain {
     IDLE,
-    /** A monitor that is busy holds nobody up: it may be checking late what was put aside. */
+    /** A monitor that is busy holds nobody up: it may be checking a node's records late. */
     CURRENT,
     LATE,
     /** It is late, and gaining. A move would only set it back. */
@@ -67,7 +67,7 @@ public final class Staffing {
    *
    * @param live the members that are live, this one among them
    * @param starved whether this monitor lacks processor time, which shows an overload seconds
-   *     before the first skip does
+   *     before its backlog does
    * @param now on the monotonic clock
    */
   public void tick(
@@ -110,19 +110,13 @@ public final class Staffing {
                 .toList());
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
-    } else if (hasSkippedSince(time - Timing.PROMISE, live)) {
-      // A skip looks like a gain, and for a moment like being up to date.
-      return Strain.OVERLOADED;
     } else if (time - view.overallCheckedThrough() < LATE_MICROS) {
       return Strain.CURRENT;
     } else if (gains) {
       return Strain.CATCHING_UP;
     }
-    return hasSkippedSince(time - 3 * Timing.PROMISE, live) ? Strain.OVERLOADED : Strain.LATE;
-  }
-
-  private static boolean hasSkippedSince(long time, Map<String, MonitorState> live) {
-    return live.values().stream().anyMatch(it -> it.judging().skippedAt() > time);
+    boolean farBehind = live.values().stream().anyMatch(it -> it.judging().isFarBehind());
+    return farBehind ? Strain.OVERLOADED : Strain.LATE;
   }
 
   List<String> choose(

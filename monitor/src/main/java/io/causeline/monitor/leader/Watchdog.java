@@ -1,7 +1,6 @@
 package io.causeline.monitor.leader;
 
 import static io.causeline.engine.owner.StoredGaps.LATE;
-import static io.causeline.engine.owner.StoredGaps.OVERLOADED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.engine.gap.Joins;
@@ -46,7 +45,7 @@ public final class Watchdog {
   /** Once so much more is checked, a gap that starts later takes the open one's place. */
   private static final long NARROWED_BY_MICROS = Timing.AGENT_RESENDS;
 
-  /** Under a lasting overload the open gap may close between two skips. */
+  /** Under an uneven overload the open gap may close for a while. */
   private static final long ONE_INCIDENT_MICROS = 6 * Timing.PROMISE;
 
   private static final List<Integer> ALL_PARTITIONS =
@@ -85,11 +84,11 @@ public final class Watchdog {
             ? isWorthNarrowing(view, now)
             : now - view.toldThrough() >= overload.lagMax();
     if (opens && opening.isDone()) {
-      open(view, rules, now);
+      open(view, rules, overload.reason(), now);
     }
     writes.removeIf(CompletableFuture::isDone);
     long from = Math.max(view.promisedThrough(), writes.isEmpty() ? 0 : flaggedThrough);
-    if ((overload.isSkipping() || ledgerWorks)
+    if ((overload.isFarBehind() || ledgerWorks)
         && now - from >= Timing.OVERDUE
         && writes.size() < WRITES_MAX) {
       flag(view, rules, now - Timing.OVERDUE + AHEAD_MICROS);
@@ -109,7 +108,7 @@ public final class Watchdog {
   /**
    * Puts all that is unchecked, and all that will follow, under a gap until checking catches up.
    */
-  private void open(View view, RuleEdition rules, long now) {
+  private void open(View view, RuleEdition rules, String reason, long now) {
     Map<Long, Set<String>> rulesByStart = new LinkedHashMap<>();
     for (EndedRule rule : RulesInForce.after(view.promisedThrough(), view, rules)) {
       rulesByStart
@@ -122,7 +121,7 @@ public final class Watchdog {
     List<Gap> parts = new ArrayList<>();
     rulesByStart.forEach(
         (start, names) ->
-            parts.add(gap(now, names, new Stretch(start, now), OVERLOADED, ALL_PARTITIONS)));
+            parts.add(gap(now, names, new Stretch(start, now), reason, ALL_PARTITIONS)));
     incident = now - openedAt < ONE_INCIDENT_MICROS ? incident : parts.get(0).id();
     openedAt = now;
     openedAfter = view.promisedThrough();

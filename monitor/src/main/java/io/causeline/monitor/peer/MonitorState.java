@@ -1,5 +1,6 @@
 package io.causeline.monitor.peer;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
@@ -47,8 +48,7 @@ public record MonitorState(
    * @param frontier the earliest time that they have reached; 0 if it has none
    * @param needsFrom the earliest time of a slice that it may still ask for; 0 if it has none
    * @param waitsFrom the same, if the silent nodes return
-   * @param skippedAt when it last put time aside
-   * @param skippedTo the slice from which it then went on
+   * @param backlog how far they are behind, without waiting for nodes or replaying
    */
   public record Judging(
       long held,
@@ -56,9 +56,12 @@ public record MonitorState(
       long frontier,
       long needsFrom,
       long waitsFrom,
-      long skippedAt,
-      long skippedTo) {
-    public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0, 0);
+      long backlog) {
+    public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0);
+
+    public boolean isFarBehind() {
+      return backlog > Timing.OVERLOADED;
+    }
 
     public boolean holds(int partition) {
       return (held & 1L << partition) != 0;
@@ -77,8 +80,7 @@ public record MonitorState(
     out.int64(judging.frontier)
         .int64(judging.needsFrom)
         .int64(judging.waitsFrom)
-        .int64(judging.skippedAt)
-        .int64(judging.skippedTo);
+        .int64(judging.backlog);
     chains.forEach(chain -> chain.write(out));
   }
 
@@ -88,7 +90,7 @@ public record MonitorState(
     List<String> unheard = in.texts();
     var judging =
         new Judging(
-            in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+            in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
     List<ChainTip> chains = new ArrayList<>(Keys.PARTITIONS);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       chains.add(ChainTip.read(in));

@@ -82,6 +82,11 @@ public final class Fetcher implements PieceSource {
   }
 
   @Override
+  public long firstKept() {
+    return store.firstKept();
+  }
+
+  @Override
   public long retentionMicros() {
     return store.retentionMicros();
   }

@@ -77,6 +77,10 @@ public final class PieceStore {
     return files.hasRoomToSpare();
   }
 
+  long firstKept() {
+    return firstKept;
+  }
+
   public boolean hasExpired(long slice) {
     return slice < firstKept;
   }

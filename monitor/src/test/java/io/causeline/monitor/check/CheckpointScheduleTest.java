@@ -15,15 +15,8 @@ class CheckpointScheduleTest {
   private static final long SECOND = 1_000_000;
 
   private static final CheckpointSchedule.Pace USUAL =
-      CheckpointSchedule.Pace.of(false, false, false, 0, 26);
+      CheckpointSchedule.Pace.of(false, 26);
 
-  /** noted-56. A takeover that must replay more than this skips. */
-  @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void aBurstLeavesACheckpointThatATakeoverCanReplayFrom() {
-    assertThat(CheckpointSchedule.Pace.of(false, true, false, 150 << 20, 50).putOff())
-        .isLessThan(Timing.OVERLOADED);
-  }
 
   @Test
   void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds() {
@@ -50,7 +43,7 @@ class CheckpointScheduleTest {
   @Test
   void aLargeOneWaitsFiveSecondsOnlyWhileTheLoadIsLight() {
     var schedule = new CheckpointSchedule();
-    var light = CheckpointSchedule.Pace.of(false, false, false, 0, 25);
+    var light = CheckpointSchedule.Pace.of(false, 25);
     IntPredicate own = partition -> partition == 0;
 
     assertThat(schedule.takeDue(10 * SECOND, light, 1, own, own)).containsExactly(0);

@@ -150,7 +150,7 @@ class StaffingTest {
   void afterAnOutageTheFirstThreeToReturnDoNotTakeAllTheWork() {
     ALL.forEach(name -> live.put(name, MonitorState.STARTING));
     staffing.choose(workers, live, strain, now);
-    var judging = new MonitorState.Judging(1, 0, 1, 1, 1, 0, 0);
+    var judging = new MonitorState.Judging(1, 0, 1, 1, 1, 0);
     for (String name : List.of("a", "b", "c")) {
       live.put(
           name,

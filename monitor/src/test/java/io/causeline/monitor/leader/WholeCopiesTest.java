@@ -91,7 +91,7 @@ class WholeCopiesTest {
   void aReplacementTooWaitsForTheCheckpointsThatAFullDiskCannotWrite() {
     members.retainAll(Set.of("a", "b"));
     live.clear();
-    var judgesAll = new MonitorState.Judging(-1, 0, 0, 0, 0, 0, 0);
+    var judgesAll = new MonitorState.Judging(-1, 0, 0, 0, 0, 0);
     live.put(
         "a",
         new MonitorState(

@@ -227,7 +227,7 @@ final class SimMonitor {
     public EngineConfig engineConfig(boolean forKeys, Lookout lookout) {
       var config = new EngineConfig(64 << 20);
       config.guard = guard.apply(lookout);
-      config.skipsWhenLate = true;
+      config.timeIsReal = true;
       config.slicesMove = true;
       config.recordsWorthAThread = 0;
       config.executor = this::link;

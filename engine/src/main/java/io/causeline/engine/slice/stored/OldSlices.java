@@ -280,7 +280,7 @@ public final class OldSlices {
   private synchronized boolean sparesMayWait() {
     Situation known = situation;
     Queued oldest = unstored.peek();
-    return config.skipsWhenLate
+    return config.timeIsReal
         && known != null
         && oldest != null
         && oldest.slice().records() >= config.recordsOfABurst

@@ -223,7 +223,7 @@ class ArchiveCopiesTest {
   @Test
   void aSliceOfABurstOutlivesARestartOfAllItsHolders() {
     var cluster = new ArchiveCluster(3, 3, ROOMY);
-    cluster.config.skipsWhenLate = true;
+    cluster.config.timeIsReal = true;
     cluster.config.recordsOfABurst = 0;
     cluster.lagMicros = 5_000_000;
     cluster.pass(1);
