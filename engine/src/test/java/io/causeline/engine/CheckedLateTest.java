@@ -45,7 +45,7 @@ class CheckedLateTest {
     }
     breaksTheRule(scene.east.start("Dock", 1).receives(hop));
     Instant broken = scene.now();
-    scene.skip(ofMillis(200));
+    scene.hearLate(ofMillis(200));
     scene.pass(ofMillis(100));
     scene.delayMessages(ofMillis(100));
     if (firstPassWaits) {
@@ -81,7 +81,7 @@ class CheckedLateTest {
   }
 
   @ParameterizedTest(name = "opened {0}")
-  @ValueSource(strings = {"before a silence", "in a silence", "in skipped time"})
+  @ValueSource(strings = {"before a silence", "in a silence"})
   void aMatchThatALatePassOpenedGetsAGapWhenItsPartitionIsLost(String when) throws RuleException {
     Scene scene = new Scene(LIFELONG);
     scene.pass(ofSeconds(1));
@@ -91,14 +91,10 @@ class CheckedLateTest {
     }
     dock.wakes().sends(new Release(7));
     Instant released = scene.now();
-    if (when.equals("in skipped time")) {
-      scene.skip(ofSeconds(7));
-    } else {
-      scene.pass(ofSeconds(1));
-      scene.west.fallsSilent();
-      scene.pass(ofSeconds(7));
-      scene.west.becomes(NodeState.Status.LIVE);
-    }
+    scene.pass(ofSeconds(1));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(7));
+    scene.west.becomes(NodeState.Status.LIVE);
     scene.pass(ofSeconds(100));
     assertThat(isStillUnderGap(scene, released)).isFalse();
 
@@ -121,7 +117,7 @@ class CheckedLateTest {
                 + " must be preceded by any sends Ack(shipment: p) within 1s }");
     scene.pass(ofSeconds(1));
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
-    scene.skip(ofSeconds(2));
+    scene.hearLate(ofSeconds(2));
     scene.pass(ofSeconds(5));
 
     assertThat(scene.counts("r").unchecked()).isOne();

@@ -150,7 +150,7 @@ class FloodTest {
     scene.engine.storeHasRoomFor(10);
     scene.pass(ofSeconds(1));
     breakIt(scene, 1, 3);
-    scene.skip(ofSeconds(2));
+    scene.hearLate(ofSeconds(2));
     scene.delayMessages(ofMillis(50));
 
     relayAcksForTenSeconds(scene, scene::showCheckedThrough);
@@ -215,7 +215,7 @@ class FloodTest {
     scene.pass(ofSeconds(1));
 
     breakIt(scene, 1, 1_000);
-    scene.skip(ofSeconds(2));
+    scene.hearLate(ofSeconds(2));
     scene.pass(ofSeconds(5));
 
     assertThat(scene.reports()).hasSize(1_000);

@@ -173,19 +173,17 @@ class LastingLossTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"its node is silent", "the time is put aside"})
-  void aPeerThatCameAndWentUnreadGetsItsGapFromLateChecking(String meanwhile) {
+  @ValueSource(strings = {"its node is silent", "checking is behind"})
+  void aPeerThatCameAndWentUnreadGetsItsGapOnceThatIsRead(String meanwhile) {
     scene.pass(ofSeconds(3));
     Instant before = scene.now();
-    scene.judgesNothing = meanwhile.endsWith("aside");
+    scene.judgesNothing = meanwhile.endsWith("behind");
     if (!scene.judgesNothing) {
       scene.west.fallsSilent();
     }
     Instant present = peerComesAndGoes();
     Instant after = scene.now();
-    if (scene.judgesNothing) {
-      scene.skip(ofSeconds(1));
-    }
+    scene.judgesNothing = false;
     scene.west.becomes(Status.LIVE);
     scene.pass(ofSeconds(10));
 

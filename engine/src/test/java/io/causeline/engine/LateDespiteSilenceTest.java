@@ -54,29 +54,6 @@ class LateDespiteSilenceTest {
     assertThat(scene.reports()).hasSize(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSkipIsCheckedLateOnlyIfASilentNodesOwnGapHasItsTime(boolean statedLate) {
-    scene.pass(ofSeconds(2));
-    scene.west.delayed = true;
-    Instant lost = scene.now().plusSeconds(1);
-    scene.skip(ofSeconds(20));
-    scene.pass(ofMillis(100));
-    for (int partition = 0; statedLate && partition < Keys.PARTITIONS; partition++) {
-      scene.engine.stored(partition, Times.micros(scene.now()));
-    }
-    scene.west.fallsSilent();
-    scene.pass(ofSeconds(20));
-
-    assertThat(scene.gaps())
-        .filteredOn(gap -> gap.reason().equals("west fell silent"))
-        .singleElement()
-        .matches(gap -> gap.from().isAfter(lost) == statedLate);
-    assertThat(scene.gaps())
-        .filteredOn(gap -> gap.reason().contains("put aside") && gap.from().isBefore(lost))
-        .isNotEmpty()
-        .allMatch(gap -> gap.checkedLate().isEmpty() == statedLate);
-  }
 
   @Test
   void aSilenceIsCheckedLateThoughAnotherNodeWasKilledInIt() {
@@ -92,26 +69,25 @@ class LateDespiteSilenceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aKillInSkippedTimeLeavesOnlyItsOwnGapUnchecked(boolean shipped) throws RuleException {
-    Scene skipping = new Scene("rule r { never Payment fails }");
-    skipping.pass(ofSeconds(2));
-    skipping.judgesNothing = true;
-    skipping.pass(ofSeconds(2));
-    Instant lost = skipping.now().plusSeconds(1);
+  void aKillWhileCheckingIsBehindLeavesOnlyItsOwnGapUnchecked(boolean shipped) throws RuleException {
+    Scene behind = new Scene("rule r { never Payment fails }");
+    behind.pass(ofSeconds(2));
+    behind.judgesNothing = true;
+    behind.pass(ofSeconds(2));
+    Instant lost = behind.now().plusSeconds(1);
     if (shipped) {
-      skipping.west.isKilledAndShipped(ofSeconds(2), () -> {});
+      behind.west.isKilledAndShipped(ofSeconds(2), () -> {});
     } else {
-      skipping.west.delayed = true;
-      skipping.pass(ofSeconds(2));
-      skipping.west.becomes(Status.GONE);
+      behind.west.delayed = true;
+      behind.pass(ofSeconds(2));
+      behind.west.becomes(Status.GONE);
     }
-    skipping.skip(ofSeconds(10));
-    skipping.pass(ofMillis(100));
-    skipping.showCheckedThrough();
-    skipping.pass(ofSeconds(20));
+    behind.fallBehind(ofSeconds(10));
+    behind.pass(ofMillis(100));
+    behind.showCheckedThrough();
+    behind.pass(ofSeconds(20));
 
-    assertThat(skipping.gaps()).anyMatch(gap -> gap.reason().contains("put aside"));
-    assertThat(skipping.gaps())
+    assertThat(behind.gaps())
         .filteredOn(gap -> gap.checkedLate().isEmpty())
         .filteredOn(
             gap -> gap.from().isBefore(lost) && (gap.to() == null || gap.to().isAfter(lost)))
@@ -120,12 +96,12 @@ class LateDespiteSilenceTest {
   }
 
   @Test
-  void timeThatWasPutAsideWhileANodeIsSilent() {
+  void aBacklogWhileANodeIsSilent() {
     scene.pass(ofSeconds(2));
     scene.west.fallsSilent();
     scene.pass(ofSeconds(30));
     scene.fromOutside(new Release(1));
-    scene.skip(ofSeconds(3));
+    scene.fallBehind(ofSeconds(3));
     scene.pass(ofSeconds(20));
     assertThat(scene.reports()).hasSize(1);
   }

@@ -41,7 +41,7 @@ class LateSearchesTest {
     truck.receives(dock.wakes().sends(new Release(7))).sends(new Confirm(7));
     stateClockErrors(scene);
 
-    scene.skip(ofSeconds(35));
+    scene.hearLate(ofSeconds(35));
     if (restarts) {
       scene.checkpoint(true);
       scene.restartMonitors();
@@ -75,13 +75,14 @@ class LateSearchesTest {
             .filter(shipment -> Keys.partition("paid", List.of(shipment)) == 0)
             .limit(20)
             .toArray();
-    scene.judgesNothing = true;
+    scene.east.fallsSilent();
+    scene.west.fallsSilent();
     Scene.Sent go = scene.west.start("Clerk", 1).wakes().sends("go");
     scene.pass(ofMillis(500));
     for (long shipment : shipments) {
       scene.east.start("Dock", shipment).receives(go).sends(new Release(shipment));
     }
-    scene.skip(ofSeconds(2));
+    scene.hearLate(ofSeconds(2));
     var messages = new AtomicLong();
     scene.engine.useNetwork(
         (from, to, delivery) -> {

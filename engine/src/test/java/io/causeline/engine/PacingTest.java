@@ -75,13 +75,12 @@ class PacingTest {
     Scene scene = new Scene(config, PAID);
     Entity dock = scene.east.start("Dock", 1);
     pass(scene, 10);
-    scene.judgesNothing = true;
+    scene.east.fallsSilent();
     for (int shipment = 1; shipment <= 6_000; shipment++) {
       dock.wakes().sends(new Release(shipment));
       pass(scene, shipment % 60 == 0 ? 1 : 0);
     }
-    scene.skip(ofMillis(100));
-    scene.judgesNothing = false;
+    scene.hearLate(ofMillis(100));
     pass(scene, 5);
     scene.delayMessages(ofMillis(200));
 
@@ -147,7 +146,7 @@ class PacingTest {
     scene.fromOutside(new Release(1));
     // Late checking waits for room in the ledger, and meanwhile the slices' owners drop the cells.
     scene.engine.storeHasRoomFor(0);
-    scene.skip(ofSeconds(2));
+    scene.hearLate(ofSeconds(2));
     for (int second = 0; second < 40; second++) {
       scene.fromOutside(new Ack(second));
       pass(scene, 10);

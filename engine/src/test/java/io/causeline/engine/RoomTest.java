@@ -113,7 +113,7 @@ class RoomTest {
       scene.pass(ofMillis(shipment % 100 == 0 ? 100 : 0));
     }
     scene.pass(ofSeconds(2));
-    scene.skip(ofSeconds(2));
+    scene.hearLate(ofSeconds(2));
 
     Pages first = scene.engine.checkpoint(0, true).pages();
     Pages second = scene.engine.checkpoint(0, true).pages();

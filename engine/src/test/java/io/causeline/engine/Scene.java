@@ -284,11 +284,23 @@ final class Scene {
     return engine.adopt(partition, saved, checkedThrough[partition]);
   }
 
-  /** Time passes that both monitors are too busy to check, and then put aside. */
-  void skip(Duration time) {
+  /** Time passes that both monitors are too busy to check. It waits in their logs. */
+  void fallBehind(Duration time) {
     judgesNothing = true;
     pass(time);
     judgesNothing = false;
+  }
+
+  /** Time passes in which every node is silent. Then they return, and are checked late. */
+  void hearLate(Duration time) {
+    nodes.forEach(Node::fallsSilent);
+    pass(time);
+    nodes.forEach(node -> node.becomes(Status.LIVE));
+  }
+
+  /** Time passes that both monitors are too busy to check, and that their logs then drop. */
+  void skip(Duration time) {
+    fallBehind(time);
     IntStream.range(0, MONITORS).forEach(monitor -> engine.skip(monitor, now));
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.engine.host.EngineConfig;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Time that overload puts aside is under a gap at once, and is checked late. */
+/** A backlog is checked in full. Time that the log has dropped is under a gap for good. */
 class SkipTest {
   @Test
   void manyOpenMatchesAreAllUnderAGapThatNamesFewOfThem() throws RuleException {
@@ -53,7 +54,7 @@ class SkipTest {
         "must be followed by Truck(s) sends Confirm(shipment: s) within 5 steps or 1h",
         "must not be followed by Truck(s) sends Confirm(shipment: s) within 1h"
       })
-  void whatASkipMayHaveSettledIsFlaggedThoughTheNextSliceWaits(String clause) throws RuleException {
+  void whatASkipMayHaveSettledIsFlaggedBeforeThePartitionVouchesForIt(String clause) throws RuleException {
     Scene scene =
         new Scene(
             """
@@ -70,13 +71,16 @@ class SkipTest {
     scene.west.delayed = true;
     scene.skip(ofSeconds(7));
     scene.pass(ofSeconds(2));
+    assertThat(scene.checkedThrough()).isBefore(released.plusSeconds(1));
+    scene.west.delayed = false;
+    scene.pass(ofMillis(200));
 
     assertThat(scene.isUnderGap("soon", 7, released)).isTrue();
     assertThat(scene.isUnderGap("later", 7, released)).isFalse();
   }
 
   @Test
-  void aRareTriggerAfterASkipIsNamedInItsGapAndThenCheckedLate() throws RuleException {
+  void aRareTriggerAfterASkipIsNamedInItsGap() throws RuleException {
     Scene scene = new Scene(PAID);
     scene.pass(ofSeconds(1));
     Sent ack = scene.west.start("Payment", 8).wakes().sends(new Ack(8));
@@ -92,34 +96,51 @@ class SkipTest {
     assertThat(scene.gaps())
         .filteredOn(gap -> gap.to() == null || gap.to().isAfter(released))
         .allMatch(gap -> gap.keys() != null);
-
-    scene.pass(ofSeconds(3));
-
-    assertThat(shipments(scene.reports())).containsExactly(7L);
-    assertThat(scene.counts("paid"))
-        .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::unchecked)
-        .containsExactly(2L, 1L, 0L);
   }
 
   @Test
-  void aTriggerThatWasPutAsideGetsAGapAndThenItsReport() throws RuleException {
+  void aTriggerThatTheLogHasDroppedIsUnderAGapForGood() throws RuleException {
     Scene scene = new Scene(PAID);
     scene.pass(ofSeconds(1));
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
     Instant released = scene.now();
     scene.skip(ofSeconds(2));
     scene.pass(ofMillis(100));
-
-    assertThat(scene.reports()).isEmpty();
     assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
 
-    scene.pass(ofSeconds(3));
+    scene.pass(ofSeconds(30));
 
-    assertThat(scene.reports()).singleElement().matches(Report::complete);
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps()).allMatch(gap -> gap.checkedLate().isEmpty());
   }
 
   @Test
-  void anOpenMatchIsFlaggedWhenItsForbiddenEventMayHaveBeenPutAside() throws RuleException {
+  void aBacklogIsCheckedOnceWithNoGapHoweverSlowItsAnswersAre() throws RuleException {
+    var config = new EngineConfig(64 << 20);
+    config.timeIsReal = true;
+    Scene scene = new Scene(config, PAID);
+    scene.pass(ofSeconds(1));
+    Sent ack = scene.west.start("Payment", 8).wakes().sends(new Ack(8));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.fallBehind(ofSeconds(20));
+    scene.east.start("Dock", 2).receives(ack).sends(new Release(8));
+    scene.fallBehind(ofSeconds(20));
+    scene.delayMessages(ofMillis(3_500));
+    for (int round = 0; round < 140; round++) {
+      scene.pass(ofMillis(100));
+    }
+    scene.delayMessages(ofMillis(0));
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).singleElement().matches(Report::complete);
+    assertThat(scene.counts("paid"))
+        .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::unchecked)
+        .containsExactly(2L, 1L, 0L);
+  }
+
+  @Test
+  void anOpenMatchIsFlaggedWhenItsForbiddenEventMayHaveBeenDropped() throws RuleException {
     Scene scene =
         new Scene(
             """
@@ -139,13 +160,9 @@ class SkipTest {
     scene.pass(ofMillis(300));
 
     assertThat(scene.isUnderGap("never", 7, released)).isTrue();
-
-    scene.pass(ofSeconds(3));
-
-    assertThat(shipments(scene.reports())).containsExactly(7L);
   }
 
-  /** A node's first batch says how long it ran unheard, and late checking may never read that. */
+  /** A node's first batch says how long it ran unheard, and that has gone. */
   @Test
   void theTimeBeforeANodeThatJoinedInASkipIsUnderAGap() throws RuleException {
     Scene scene = new Scene(PAID);
@@ -165,12 +182,12 @@ class SkipTest {
 
   @ParameterizedTest(name = "the checkpoint is whole: {0}")
   @ValueSource(booleans = {true, false})
-  void thePartitionsNextOwnerChecksLateWhatWasPutAside(boolean whole) throws RuleException {
+  void thePartitionsNextOwnerChecksLateWhatCameLate(boolean whole) throws RuleException {
     Scene scene = new Scene(PAID);
     scene.pass(ofSeconds(1));
     scene.checkpoint(true);
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
-    scene.skip(ofSeconds(2));
+    scene.hearLate(ofSeconds(2));
     scene.pass(ofMillis(300));
     scene.checkpoint(whole);
     scene.pass(ofMillis(200));
@@ -185,9 +202,8 @@ class SkipTest {
         .extracting(RuleCounts::triggers, RuleCounts::violated, RuleCounts::unchecked)
         .containsExactly(1L, 1L, 0L);
     assertThat(scene.gaps())
-        .singleElement()
-        .satisfies(gap -> assertThat(gap.checkedLate().keySet()).hasSameElementsAs(gap.keyRanges()))
-        .satisfies(gap -> assertThat(gap.checkedLate().values()).containsOnly(0L));
+        .isNotEmpty()
+        .allSatisfy(gap -> assertThat(gap.checkedLate().values()).containsOnly(0L));
   }
 
   @ParameterizedTest(name = "a batch is lost for good: {0}")
@@ -242,22 +258,6 @@ class SkipTest {
         .matches(gap -> gap.checkedLate().isEmpty() != change.endsWith("added"));
   }
 
-  @Test
-  void aFlowWhoseAckWasPutAsideIsNoSuspectWhileThatWillBeCheckedLate() throws RuleException {
-    Scene scene = new Scene(PAID);
-    scene.pass(ofSeconds(1));
-    Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
-    scene.skip(ofSeconds(2));
-    // A silent node holds late checking back.
-    scene.west.fallsSilent();
-    scene.pass(ofSeconds(15));
-    scene.east.start("Dock", 1).receives(ack).sends(new Release(7));
-    Instant released = scene.now();
-    scene.pass(ofSeconds(2));
-
-    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
-    assertThat(scene.suspects()).isEmpty();
-  }
 
   @Test
   void aFlowWhoseAckFellInASilenceIsNoSuspectOnceItsNodeIsBack() throws RuleException {

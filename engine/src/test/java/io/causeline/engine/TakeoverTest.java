@@ -130,7 +130,7 @@ class TakeoverTest {
     Scene paid = new Scene(Freight.PAID);
     paid.pass(ofSeconds(1));
     Sent ack = paid.west.start("Payment", 7).wakes().sends(new Freight.Ack(7));
-    paid.skip(ofMillis(200));
+    paid.hearLate(ofMillis(200));
     paid.pass(ofMillis(200));
     paid.east.start("Dock", 1).wakes().sends(new Release(8));
     paid.east.start("Dock", 2).receives(ack).sends(new Release(7));

@@ -163,12 +163,12 @@ class UnmonitoredWriterTest {
     "by another, dated, one restarts, 20",
     "by another, undated, one restarts, 20",
     "by another, undated, each restarts in turn, 20",
-    "by another, undated, both put time aside, 20",
+    "by another, undated, both fall behind, 20",
     "by another, undated, one restarts just then, 20",
     "by this one, dated, one restarts, 0",
     "by this one, undated, one restarts, 0",
     "by this one, undated, each restarts in turn, 0",
-    "by this one, undated, both put time aside, 0",
+    "by this one, undated, both fall behind, 0",
     "by this one, undated, one restarts just then, 0"
   })
   void aMonitorMakesUpForTheWritesThatItMissed(
@@ -176,8 +176,8 @@ class UnmonitoredWriterTest {
     Scene scene = scene("must be preceded by" + ACK + "1s");
     Instant written = scene.now();
     scene.east.start("Order", 1).wakes().writes(writer.endsWith("one") ? FOREIGN : 1, 5);
-    if (fault.endsWith("aside")) {
-      scene.skip(ofSeconds(8));
+    if (fault.endsWith("behind")) {
+      scene.fallBehind(ofSeconds(8));
     }
     // These take more than one answer.
     write(scene, 200_000);
