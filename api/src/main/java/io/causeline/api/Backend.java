@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import io.causeline.report.Gap;
+import java.util.List;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
@@ -20,6 +22,12 @@ public interface Backend {
 
   /** This monitor's view. It answers at once, even with no majority. */
   Status status();
+
+  /**
+   * The parts of the overdue gap that a reader at this position of the feed must get at once,
+   * though the ledger may not have stored them yet. It does not wait.
+   */
+  List<Gap> overdueGaps(long position);
 
   /**
    * Returns within a few seconds, with only the story's progress if need be. That names the job.

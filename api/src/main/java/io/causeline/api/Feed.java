@@ -20,20 +20,25 @@ import org.jspecify.annotations.Nullable;
  * give. In a flood, a proof for each page would take far longer than the page.
  */
 final class Feed {
+  static final long LOOK_UP_MILLIS = 100;
+
   private final Ledger ledger;
   private final StoredFindings proven;
   private final String lineage;
   private Set<StoredFindings.Written.Kind> kinds = StoredFindings.Written.REPORTS_AND_GAPS;
+  private final Runnable meanwhile;
   private long position;
 
   /**
    * Starts again from 0 if the reader's place is of another cluster, or of a history that was lost.
    *
    * @param lineageOfPosition null if the reader does not say
+   * @param meanwhile is run ten times a second while it waits, and may throw
    */
-  Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition) {
+  Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition, Runnable meanwhile) {
     this.ledger = ledger;
-    proven = archive.proven();
+    this.meanwhile = meanwhile;
+    proven = archive.proven(meanwhile);
     View view = ledger.view();
     lineage = lineageOf(view);
     boolean foreign =
@@ -43,6 +48,10 @@ final class Feed {
     long start = foreign || position > view.sequence() ? 0 : position;
     // Positions do not begin at 1, and the reader of an empty feed must still wait.
     this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;
+  }
+
+  Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition) {
+    this(ledger, archive, position, lineageOfPosition, () -> {});
   }
 
   /** Where the leaps are forgotten, only an item proves a position. Each page ends at one. */
@@ -66,6 +75,10 @@ final class Feed {
     return Long.toHexString(view.lineageId());
   }
 
+  long position() {
+    return position;
+  }
+
   String lineage() {
     return lineage;
   }
@@ -78,7 +91,7 @@ final class Feed {
     StoredFindings fresh = ledger.archiveFromNow();
     boolean changed = awaitChange(wait);
     if (!changed) {
-      fresh.gap("");
+      fresh.proven(meanwhile);
       requireSameLineage();
     }
     return changed;
@@ -146,7 +159,13 @@ final class Feed {
     Runnable stopListening = ledger.onChange(check);
     try {
       check.accept(ledger.view());
-      return changed.await(wait.toNanos(), TimeUnit.NANOSECONDS);
+      for (long left = wait.toMillis(); left > 0; left -= LOOK_UP_MILLIS) {
+        if (changed.await(Math.min(left, LOOK_UP_MILLIS), TimeUnit.MILLISECONDS)) {
+          break;
+        }
+        meanwhile.run();
+      }
+      return changed.getCount() == 0;
     } finally {
       stopListening.run();
     }

@@ -31,13 +31,11 @@ import org.slf4j.LoggerFactory;
 
 /** The paths that change nothing. */
 final class ReadRoutes {
-  private static final Logger LOG = LoggerFactory.getLogger(ReadRoutes.class);
   private static final int PAGE_USUAL = 100;
   static final int PAGE_MOST = 500;
   private static final int WAIT_MILLIS_MOST = 20_000;
   private static final int FOLLOWERS_MOST = 100;
   private static final List<String> NOT_CAUGHT_UP = List.of("starting", "catching up");
-  private static final Duration HEARTBEAT = Duration.ofSeconds(1);
   private static final ObjectMapper WITHOUT_CHAINS =
       Json.MAPPER.copy().addMixIn(Report.class, NoChain.class);
 
@@ -241,15 +239,7 @@ final class ReadRoutes {
     }
     admitFollower();
     try {
-      // A reader that will wait anyway needs no entry of its own for the proof.
-      boolean idle = backend.ledger().view().sequence() <= after;
-      Feed feed = feed(http, after, idle ? backend.ledger().archiveFromNow() : archive());
-      feed.await(Duration.ofMillis(wait));
-      Optional<InputStream> page = Optional.empty();
-      while (page.isEmpty()) {
-        page = followersTurns.answer(() -> bytes(feed.json(limit)));
-      }
-      http.result(page.get());
+      new Following(backend, followersTurns, http, after).answerWithPage(Duration.ofMillis(wait), limit);
     } finally {
       followers.release();
     }
@@ -260,44 +250,19 @@ final class ReadRoutes {
     answer(http, feed(http, after(http)).reports(limit));
   }
 
-  /** Server-sent events. The stream ends when this monitor stops being current. */
   private void stream(Context http) throws Exception {
     long after =
         Query.number("Last-Event-ID", http.header("Last-Event-ID"), after(http), 0, Long.MAX_VALUE);
-    Feed feed = feed(http, after);
-    http.header(EventStream.LINEAGE, feed.lineage());
     admitFollower();
-    try (OutputStream out = http.contentType("text/event-stream").res().getOutputStream()) {
-      for (boolean changed = true; ; changed = feed.await(HEARTBEAT)) {
-        Guard.requireStillTrusted(http);
-        try (InputStream text = changed ? events(feed) : input(EventStream.text(List.of()))) {
-          text.transferTo(out);
-        }
-        out.flush();
-      }
-    } catch (IOException | UnavailableException | Refusal ended) {
-      LOG.debug("a stream ended; its reader resumes by position", ended);
+    try {
+      new Following(backend, followersTurns, http, after).answerWithStream();
     } finally {
       followers.release();
     }
   }
 
-  private InputStream events(Feed feed) throws Exception {
-    return followersTurns
-        .answer(() -> bytes(EventStream.text(feed.written(PAGE_MOST))))
-        .orElseGet(() -> input(EventStream.SIGN_OF_LIFE));
-  }
-
-  private static InputStream input(String text) {
-    return new ByteArrayInputStream(bytes(text));
-  }
-
   private Feed feed(Context http, long after) {
-    return feed(http, after, archive());
-  }
-
-  private Feed feed(Context http, long after, StoredFindings archive) {
-    return new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"))
+    return new Feed(backend.ledger(), archive(), after, Query.text(http, "lineage"))
         .giving(Query.kinds(http));
   }
 

@@ -53,6 +53,26 @@ class FeedTest {
   }
 
   @Test
+  void aFollowerGetsTheOverdueGapThoughTheLedgerAnswersNoRead() throws Exception {
+    Gap gap = Samples.gap("overdue", true, List.of("paid"));
+    try (TestMonitor monitor = new TestMonitor(dir, "127.0.0.1:1", "127.0.0.1:2");
+        ApiServer server = monitor.serve()) {
+      BlockingQueue<Change> seen = new LinkedBlockingQueue<>();
+      ApiClient client = clientOf(server.port());
+      Thread follower = new Thread(() -> client.follow(7, seen::add, outage -> {}, () -> {}));
+      follower.start();
+      monitor.overdue = List.of(gap);
+
+      assertThat(seen.take()).isEqualTo(Change.of(7, gap));
+      follower.interrupt();
+      JsonNode page = get(server, "changes?after=7&waitMs=10000");
+      assertThat(page.at("/changes/0/gap/id").asText()).isEqualTo("overdue");
+      assertThat(page.get("next").asLong()).isEqualTo(7);
+      assertThat(get(server, "changes?after=7&waitMs=1&kinds=report").has("changes")).isFalse();
+    }
+  }
+
+  @Test
   void answersBeyondTheFirstFewWaitCompressedAndArriveWhole() throws IOException {
     byte[] answer = "an event ".repeat(10_000).getBytes(StandardCharsets.UTF_8);
     HeldAnswers answers = new HeldAnswers(1);

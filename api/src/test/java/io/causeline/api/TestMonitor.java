@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A real ledger of one voter, with the least around it that the API needs. */
 final class TestMonitor implements Backend, AutoCloseable {
+  volatile List<Gap> overdue = List.of();
+
   static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
@@ -76,6 +78,11 @@ final class TestMonitor implements Backend, AutoCloseable {
   @Override
   public Story story(StoryQuery query, @Nullable String job) {
     throw Refusal.unavailable("this monitor keeps no records");
+  }
+
+  @Override
+  public List<Gap> overdueGaps(long position) {
+    return overdue;
   }
 
   @Override

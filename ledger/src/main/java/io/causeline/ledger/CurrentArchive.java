@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import java.util.function.Consumer;
 import io.causeline.ledger.store.Database;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -18,17 +19,18 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   private final Source source;
-  private final Runnable awaitCurrent;
+  private final Consumer<Runnable> awaitCurrent;
 
-  public CurrentArchive(Source source, Runnable awaitCurrent) {
+  /** {@code awaitCurrent} runs what it is given now and then, for as long as it waits. */
+  public CurrentArchive(Source source, Consumer<Runnable> awaitCurrent) {
     this.source = source;
     this.awaitCurrent = awaitCurrent;
   }
 
   @Override
-  public StoredFindings proven() {
-    awaitCurrent.run();
-    return new CurrentArchive(source, () -> {});
+  public StoredFindings proven(Runnable meanwhile) {
+    awaitCurrent.accept(meanwhile);
+    return new CurrentArchive(source, none -> {});
   }
 
   @Override
@@ -107,7 +109,7 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   private <T> T query(Function<StoredFindings, T> query) {
-    awaitCurrent.run();
+    awaitCurrent.accept(() -> {});
     try {
       return source.query(query);
     } catch (Database.Failure e) {

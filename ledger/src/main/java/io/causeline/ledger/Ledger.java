@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * run on the ledger's threads and must not block.
  */
 public interface Ledger extends Changes, AutoCloseable {
-  /** In place of a time, for {@link #flag}. */
-  long UNTIL_CAUGHT_UP = Long.MAX_VALUE;
-
   /** The time between two entries while all monitors {@link #useLongRounds}. */
   long LONG_ROUND_MICROS = 400_000;
 
@@ -100,6 +97,9 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> setNodeStatus(int node, NodeState.Status status, long since);
 
+  /** Sets a live node's {@link NodeState#lateSince}. */
+  CompletableFuture<Void> noteLate(int node, long since);
+
   /**
    * Changes that never take effect after a later one was acknowledged. They may also fail with
    * {@link OvertakenException}, and take 0.4 s longer.
@@ -134,12 +134,13 @@ public interface Ledger extends Changes, AutoCloseable {
   CompletableFuture<Void> noteWallClocks(long aheadMillis);
 
   /**
-   * Stores gaps for all that is unchecked up to a time, and that time with them. It goes ahead of
-   * this monitor's writes that wait, so that no flood of reports delays it, and is never given up.
-   *
-   * @param through {@link #UNTIL_CAUGHT_UP} for open gaps of all rules, which the ledger closes
+   * Stores gaps ahead of this monitor's writes that wait, so that no flood of reports delays them.
+   * It is never given up.
    */
-  CompletableFuture<Void> flag(List<Gap> gaps, long through);
+  CompletableFuture<Void> flag(List<Gap> gaps);
+
+  /** As {@link Overdue#reaches}. Until a rule's is noted, that gap may reach further than it must. */
+  CompletableFuture<Void> noteReaches(Map<Integer, Long> bySerial);
 
   /** For each monitor that waits to take a vote, whose it is. */
   Map<String, String> successors();

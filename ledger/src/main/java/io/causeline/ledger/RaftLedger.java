@@ -72,6 +72,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   /** Lets a read ride out an election. */
   private static final long READ_MILLIS = 3_000;
 
+  private static final long LOOK_UP_MILLIS = 100;
+
   private static final long CHECKING_LATE_MICROS = 2_000_000;
 
   private final LedgerThread supervision = new LedgerThread("ledger-supervisor");
@@ -168,7 +170,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   @Override
   public StoredFindings archive() {
-    return new CurrentArchive(this::query, () -> await(barrier(urgencyOfReads())));
+    return new CurrentArchive(this::query, meanwhile -> await(barrier(urgencyOfReads()), meanwhile));
   }
 
   /** Every entry costs all voters time. While checking is short of that, readers add none. */
@@ -183,7 +185,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public StoredFindings archiveFromNow() {
     CompletableFuture<?> barrier = barrier(Urgency.ROUTINE);
-    return new CurrentArchive(this::query, () -> await(barrier));
+    return new CurrentArchive(this::query, meanwhile -> await(barrier, meanwhile));
   }
 
   @Override
@@ -275,9 +277,18 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> flag(List<Gap> gaps, long through) {
-    return enqueue(Codec.write(new Command.Flag(gaps, through)), Urgency.FIRST)
-        .thenApply(done -> null);
+  public CompletableFuture<Void> flag(List<Gap> gaps) {
+    return enqueue(Codec.write(new Command.Flag(gaps, 0)), Urgency.FIRST).thenApply(done -> null);
+  }
+
+  @Override
+  public CompletableFuture<Void> noteReaches(Map<Integer, Long> bySerial) {
+    return write(new Command.NoteReaches(bySerial));
+  }
+
+  @Override
+  public CompletableFuture<Void> noteLate(int node, long since) {
+    return write(new Command.NoteLate(node, since));
   }
 
   @Override
@@ -387,6 +398,14 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     } catch (CompletionException e) {
       throw unavailable();
     }
+  }
+
+  private void await(CompletableFuture<?> barrier, Runnable meanwhile) {
+    CompletableFuture<Boolean> done = barrier.handle((result, failure) -> true);
+    while (!done.copy().completeOnTimeout(false, LOOK_UP_MILLIS, TimeUnit.MILLISECONDS).join()) {
+      meanwhile.run();
+    }
+    await(barrier);
   }
 
   /** Refuses what only a running monitor can tell to be wrong. */

@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 public interface StoredFindings {
   /** Waits once until this monitor is current, and gives an archive that does not wait again. */
   default StoredFindings proven() {
+    return proven(() -> {});
+  }
+
+  /** The same, but it runs something ten times a second while it waits, which may throw. */
+  default StoredFindings proven(Runnable meanwhile) {
     return this;
   }
 

@@ -46,6 +46,7 @@ public record View(
     Map<String, Integer> nodeByRun,
     List<Long> checkedThrough,
     OpenSince openSince,
+    Overdue overdue,
     Map<String, RuleCounts> counts,
     Map<String, Meter> meters,
     boolean fleetOff,
@@ -65,7 +66,7 @@ public record View(
   public static final String FLAGGED = "watchdog";
 
   /** The cursor that holds {@link #underOpenGapThrough}. */
-  static final String UNDER_OPEN_GAP = "overload";
+  public static final String UNDER_OPEN_GAP = "overload";
 
   /** The cursor that holds the end of the time in which a recovered roster may lack a node. */
   public static final String UNLISTED_UNTIL = "unlisted";
@@ -86,7 +87,7 @@ public record View(
     return Stream.concat(Stream.of(afterRecovery), storage.outages().stream()).toList();
   }
 
-  /** The leader has put whatever was unchecked by this time under a gap; 0 if it never had to. */
+  /** A leader of format 10 or earlier has put whatever was unchecked by this time under a gap. */
   public long flaggedThrough() {
     return cursors.getOrDefault(FLAGGED, 0L);
   }
@@ -131,14 +132,7 @@ public record View(
     return Math.max(promisedThrough(), underOpenGapThrough());
   }
 
-  /** Whether the open gap of an overload covers all that is not checked yet. */
-  @JsonIgnore
-  public boolean isUnderOpenGap() {
-    // Each of an entry's commands adds a microsecond to the ledger's time.
-    return rosterTime - underOpenGapThrough() < OverloadGap.TOLD_BEHIND_MICROS + 50_000;
-  }
-
-  /** How far the open gap of an overload has covered all triggers. It moves while that is open. */
+  /** How far the {@link Overdue} gap has covered all triggers. It moves while that is open. */
   public long underOpenGapThrough() {
     return cursors.getOrDefault(UNDER_OPEN_GAP, 0L);
   }

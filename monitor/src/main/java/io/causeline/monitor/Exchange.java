@@ -4,15 +4,14 @@ import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldGaps;
-import io.causeline.monitor.leader.Outages;
-import io.causeline.monitor.leader.Overload;
+import io.causeline.monitor.leader.RuleReaches;
+import io.causeline.monitor.leader.UnreadJoins;
 import io.causeline.monitor.leader.Resignation;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.UnheardRaces;
 import io.causeline.monitor.leader.UnknownClasses;
 import io.causeline.monitor.leader.WallClocks;
-import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.leader.WholeCopies;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
@@ -54,13 +53,12 @@ public final class Exchange {
   private final ClusterClock clock;
   private final Staffing staffing = new Staffing();
   private final UnreachableMembers unreachableMembers = new UnreachableMembers();
-  private final Overload overload = new Overload();
   private final Silence silence;
   private final OldGaps oldGaps;
   private final UnheardRaces unheardRaces;
   private final UnknownClasses unknownClasses;
-  private final Watchdog watchdog;
-  private final Outages outages;
+  private final UnreadJoins unreadJoins;
+  private final RuleReaches ruleReaches;
   private final WholeCopies wholeCopies;
   private final Resignation resignation;
   private final WallClocks wallClocks;
@@ -88,10 +86,10 @@ public final class Exchange {
         new Silence(around.ledger(), stages.marks, peers, stages.intake::flagTimeBeforeJoining);
     unknownClasses = new UnknownClasses(around.ledger(), machine.compilerThread());
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
-    watchdog = new Watchdog(around.ledger());
+    unreadJoins = new UnreadJoins(around.ledger());
+    ruleReaches = new RuleReaches(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
     around.ledger().askBeforeOneLeaves(stages.old::canSpare);
-    outages = new Outages(around.ledger(), clock);
     wallClocks = new WallClocks(around.ledger());
     diskProbe = new DiskProbe(machine::syncDisk);
     resignation = new Resignation(around.ledger(), machine.monotonic());
@@ -263,22 +261,16 @@ public final class Exchange {
     if (!peers.justPaused()) {
       staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), isStarved(), monotonic);
     }
-    if (peers.inTouchFor(0) && live.values().stream().allMatch(it -> it.judging().held() == 0)) {
-      outages.noneIsJudging();
-    }
     compareWallClocks(leads);
-    long sinceOutage = outages.microsSinceLast();
-    if (clock.known()) {
-      overload.follow(view, live, clock.now(), sinceOutage, starvedAt);
-    }
     if (leads) {
       silence.judge(view, clock.now(), monotonic);
       oldGaps.close(view, clock.now());
       unknownClasses.flag(view, stages.rulebook.current(), clock.now());
+      ruleReaches.tell(view, stages.rulebook.current().rules());
     }
     if (peers.self().equals(view.health().leader()) && clock.known()) {
       unheardRaces.flag(view, stages.rulebook.current().rules());
-      watchdog.watch(view, stages.rulebook.current().rules(), overload, clock.now(), sinceOutage);
+      unreadJoins.flag(view, stages.rulebook.current().rules(), clock.now());
     }
   }
 
@@ -337,6 +329,7 @@ public final class Exchange {
         Heartbeat.common(
             peers.lineage(),
             view.rosterTime(),
+            view.overallCheckedThrough(),
             stages.store.firstSlice(),
             listening,
             standing,

@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import java.util.function.Function;
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
@@ -28,18 +29,21 @@ final class MonitorBackend implements Backend {
   private final SetEditor sets;
   private final ClusterClock clock;
   private final Supplier<Status> status;
+  private final Function<View, ShownOverdue> overdue;
   private final BiFunction<StoryQuery, @Nullable String, Story> stories;
 
   MonitorBackend(
       Ledger ledger,
       ClusterClock clock,
       Supplier<Status> status,
+      Function<View, ShownOverdue> overdue,
       BiFunction<StoryQuery, @Nullable String, Story> stories) {
     this.stories = stories;
     this.ledger = ledger;
     sets = new SetEditor(ledger);
     this.clock = clock;
     this.status = status;
+    this.overdue = overdue;
   }
 
   @Override
@@ -50,6 +54,11 @@ final class MonitorBackend implements Backend {
   @Override
   public Status status() {
     return status.get();
+  }
+
+  @Override
+  public List<Gap> overdueGaps(long position) {
+    return overdue.apply(ledger.view()).after(position);
   }
 
   @Override
@@ -102,7 +111,7 @@ final class MonitorBackend implements Backend {
 
   private CompletableFuture<Void> declareGone(String name, List<NodeState> runs, Changes changes) {
     List<NodeState> silent =
-        runs.stream().filter(run -> run.status() == NodeState.Status.SILENT).toList();
+        runs.stream().filter(run -> run.status() == NodeState.Status.SILENT || run.isLate()).toList();
     if (silent.isEmpty() && runs.stream().anyMatch(run -> run.status() == NodeState.Status.LIVE)) {
       throw Refusal.badInput("the node \"" + name + "\" is not silent: it was heard just now");
     }

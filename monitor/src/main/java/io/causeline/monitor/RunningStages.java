@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.ledger.View;
 import io.causeline.api.Status;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.security.RenewedCredentials;
@@ -127,6 +128,10 @@ final class RunningStages implements AutoCloseable {
 
   Story story(StoryQuery query, @Nullable String job) {
     return stories.tell(query, job);
+  }
+
+  ShownOverdue overdue(View view) {
+    return stages.overdue(view);
   }
 
   Status status() {

@@ -208,6 +208,11 @@ public final class Stages {
     return exchange.listeningSince();
   }
 
+  /** Any thread may ask. */
+  public ShownOverdue overdue(View view) {
+    return ShownOverdue.of(around, view, listeningSince());
+  }
+
   /** It is fresher than the standing. Any thread may ask. */
   public MonitorState.Judging judging() {
     return keys.judging();
@@ -386,9 +391,7 @@ public final class Stages {
     around.peers().live().forEach(peer -> all.add(peer.standing().judging()));
     LogNeeds needs = LogNeeds.of(view, all, store.retentionMicros());
     long keptFrom = store.hasRoomToSpare() ? needs.wantedFrom() : needs.neededFrom();
-
-    // What only the leader's gap has passed is put aside, and must not keep the present out.
-    long checked = view.promisedThrough();
+    long checked = view.overallCheckedThrough();
     boolean more = store.upkeep(lineage, view.rosterTime(), keptFrom - searchMicros, checked);
     boolean refilling = refill.tick(view, needs.neededFrom() - searchMicros);
     return more

@@ -57,6 +57,7 @@ final class StatusPage {
   Status status() {
     View view = around.ledger().view();
     long now = around.clock().known() ? around.clock().now() : Times.micros(Instant.now());
+    ShownOverdue overdue = stages.overdue(view);
     return new Status(
         peers.self(),
         Release.NAME,
@@ -68,12 +69,12 @@ final class StatusPage {
             "agents",
             AgentMessages.VERSION),
         Times.instant(now),
-        view.clusterId() == 0 ? null : Times.instant(view.toldThrough()),
+        view.clusterId() == 0 ? null : Times.instant(overdue.checkedThrough()),
         problem(view),
         warning(view),
         view.reports(),
-        view.gaps(),
-        view.openGaps(),
+        view.gaps() + overdue.gapsUncounted(),
+        view.openGaps() + overdue.gapsUncounted(),
         view.rules().version(),
         view.rules().rules().stream().map(rule -> rule(rule, view)).toList(),
         peers.members().stream().map(name -> monitor(name, view, now)).toList(),
@@ -272,8 +273,8 @@ final class StatusPage {
           new Status.Node(
               node.id(),
               node.name(),
-              node.status().name().toLowerCase(Locale.ROOT),
-              Times.instant(live ? node.joinedAt() : node.since()),
+              node.isLate() ? "silent" : node.status().name().toLowerCase(Locale.ROOT),
+              Times.instant(node.isLate() ? node.lateSince() : live ? node.joinedAt() : node.since()),
               intakes.get(node.id()),
               heard == 0 ? null : Times.instant(heard),
               problems.get(node.id()),

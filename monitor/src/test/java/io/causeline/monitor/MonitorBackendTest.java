@@ -37,6 +37,7 @@ class MonitorBackendTest {
               ledger,
               new ClusterClock(System::nanoTime),
               Assertions::fail,
+              view -> Assertions.fail(),
               (query, job) -> Assertions.fail());
       var withoutClauses = new StoredRules.Definition(rule.name(), rule.fingerprint());
       ledger.applyRules(WithMonitors.RULES, List.of(withoutClauses)).get();

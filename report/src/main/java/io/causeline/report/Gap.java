@@ -48,6 +48,9 @@ public record Gap(
   /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
   public static final String DECLARED_LOSS = "loss-";
 
+  /** How it begins for a silence, which goes on with the node's id and its last watermark. */
+  public static final String SILENCE = DECLARED_LOSS + "silence-";
+
   public Gap {
     suspects = suspects == null ? List.of() : suspects;
     checkedLate =
@@ -75,6 +78,10 @@ public record Gap(
   /** The reason of a gap whose cause is {@link Cause#UNKNOWN_CLASS}. */
   public static String reasonOfUnknown(List<String> names) {
     return "no JVM has had a class or an entity type named " + String.join(" or ", names);
+  }
+
+  public static String idOfSilence(int node, long since) {
+    return SILENCE + node + "-" + since;
   }
 
   /** What all the parts of one {@link Incident} share. */

@@ -1,5 +1,7 @@
 package io.causeline.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     certainly stopped; if exited, its last watermark
  * @param begunAt its events may have gone unrecorded from this time until it joined
  * @param origin where its agent says that it runs, for a witness.
+ * @param lateSince the watermark of a live node that has long sent no later one, and is still
+ *     waited for; else 0. It stays if the node is declared gone meanwhile
  */
 public record NodeState(
     int id,
@@ -19,7 +23,19 @@ public record NodeState(
     Status status,
     long since,
     long begunAt,
-    @Nullable String origin) {
+    @Nullable String origin,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lateSince) {
+
+  public NodeState(
+      int id,
+      String name,
+      long joinedAt,
+      Status status,
+      long since,
+      long begunAt,
+      @Nullable String origin) {
+    this(id, name, joinedAt, status, since, begunAt, origin, 0);
+  }
 
   public NodeState(int id, String name, long joinedAt, Status status, long since, long begunAt) {
     this(id, name, joinedAt, status, since, begunAt, null);
@@ -33,6 +49,7 @@ public record NodeState(
   /** Whether more records are to be expected. */
   public enum Status {
     LIVE,
+    /** Checking goes on without it, though it may return. */
     SILENT,
     /** It said goodbye, and nothing of it is missing. */
     EXITED,
@@ -41,6 +58,24 @@ public record NodeState(
   }
 
   public NodeState withOrigin(String text) {
-    return new NodeState(id, name, joinedAt, status, since, begunAt, text);
+    return new NodeState(id, name, joinedAt, status, since, begunAt, text, lateSince);
+  }
+
+  public NodeState withLateSince(long watermark) {
+    return new NodeState(id, name, joinedAt, status, since, begunAt, origin, watermark);
+  }
+
+  @JsonIgnore
+  public boolean isLate() {
+    return status == Status.LIVE && lateSince != 0;
+  }
+
+  /** Its last watermark if it is late or silent, or was late when it was declared gone; else 0. */
+  public long unheardSince() {
+    return status == Status.SILENT ? since : lateSince;
+  }
+
+  public boolean hasEnded() {
+    return status == Status.EXITED || status == Status.GONE;
   }
 }

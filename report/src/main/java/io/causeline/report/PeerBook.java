@@ -101,7 +101,9 @@ public final class PeerBook {
 
   /** Call it once the entry has the node's new status. */
   public void follow(NodeState before, NodeState after, Entry entry) {
-    long heardThrough = before.status() == Status.SILENT ? before.since() : after.since();
+    boolean wasSilent =
+        before.status() == Status.SILENT || (before.isLate() && after.status() == Status.GONE);
+    long heardThrough = wasSilent ? before.unheardSince() : after.since();
     // A killed node ends when it is found, which may be well after its last word.
     long blindSince =
         after.status() == Status.GONE
@@ -110,10 +112,10 @@ public final class PeerBook {
     for (KnownPeer peer : knownTo(after.id())) {
       keep(hasEnded(after) ? peer.without(after.id(), heardThrough) : peer, blindSince, entry);
     }
-    if (before.status() == Status.LIVE && after.status() == Status.SILENT) {
+    if (before.status() == Status.LIVE && (wasSilent || after.status() == Status.SILENT)) {
       // Its news may have overtaken this entry, and no slice will wait for those batches.
       byName.values().stream()
-          .filter(peer -> peer.metAt() > after.since() && peer.goneAt() != 0)
+          .filter(peer -> peer.metAt() > heardThrough && peer.goneAt() != 0)
           .forEach(peer -> PeerGaps.stateUnheard(peer.name(), peer.metAt(), peer.goneAt(), entry));
     }
     changed = true;

@@ -385,7 +385,7 @@ public final class GapBook {
 
   /** The id of the open gap of a node that is silent. */
   public static String idOfSilence(NodeState node) {
-    return NodeGaps.silenceId(node.id(), node.since());
+    return Gap.idOfSilence(node.id(), node.since());
   }
 
   /** By node, the earliest start of the silences whose gaps have these ids. */

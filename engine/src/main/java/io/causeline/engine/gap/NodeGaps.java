@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeGaps {
   private static final long SECOND = 1_000_000;
-  private static final String SILENCE = Gap.DECLARED_LOSS + "silence-";
   private static final int REMEMBERED_MAX = 20_000;
 
   /** Late words of a peer share a gap for each such span, so that all monitors give it one id. */
@@ -98,19 +97,12 @@ final class NodeGaps {
     }
   }
 
-  /**
-   * The ledger lists the open gaps with such ids, so a monitor that starts later can close them.
-   */
-  static String silenceId(int node, long since) {
-    return SILENCE + node + "-" + since;
-  }
-
   /** By node, the earliest start of the silences whose gaps have these ids. */
   static Map<Integer, Long> silencesAmong(Set<String> ids) {
     Map<Integer, Long> starts = new HashMap<>();
     for (String id : ids) {
-      if (id.startsWith(SILENCE)) {
-        String[] parts = id.substring(SILENCE.length()).split("-", 2);
+      if (id.startsWith(Gap.SILENCE)) {
+        String[] parts = id.substring(Gap.SILENCE.length()).split("-", 2);
         starts.merge(Integer.parseInt(parts[0]), Long.parseLong(parts[1]), Math::min);
       }
     }
@@ -123,7 +115,7 @@ final class NodeGaps {
     if (node == null || node.status() != NodeState.Status.SILENT || node.since() != since) {
       long end = Math.max(since + 1, node == null ? present : endOfSilence(node));
       silences.putIfAbsent(id, new Silence(since, end));
-      close(silenceId(id, since), since + 1, end);
+      close(Gap.idOfSilence(id, since), since + 1, end);
     }
   }
 
@@ -143,7 +135,7 @@ final class NodeGaps {
     Reason reason = Reason.ofSilence(node.name());
     stateLoss(
         node.id(),
-        silenceId(node.id(), silence.since),
+        Gap.idOfSilence(node.id(), silence.since),
         silence.since + 1,
         Math.max(silence.since + 1, silence.to),
         reason,
@@ -217,6 +209,11 @@ final class NodeGaps {
   }
 
   private void addHole(Announcement hole, LossGaps.Part part) {
+    NodeState node = roster.get(hole.node());
+    if (node != null && node.hasEnded() && node.lateSince() != 0 && hole.from() > node.lateSince()) {
+      // It was declared gone while it was still waited for.
+      stateSilence(node, new Silence(node.lateSince(), node.since()));
+    }
     Silence silence = silences.get(hole.node());
     if (silence != null && hole.from() > silence.since && hole.to() <= silence.to) {
       return;
@@ -235,7 +232,7 @@ final class NodeGaps {
     stateLoss(
         hole.node(),
         ended
-            ? silenceId(hole.node(), run[0] - 1)
+            ? Gap.idOfSilence(hole.node(), run[0] - 1)
             : Ids.of("missing", hole.node(), run[0] / SECOND),
         run[0],
         to,
@@ -283,7 +280,7 @@ final class NodeGaps {
       if (id.startsWith(PeerGaps.PREFIX)) {
         continue;
       }
-      if (!id.startsWith(SILENCE)) {
+      if (!id.startsWith(Gap.SILENCE)) {
         others.add(id);
       } else if (!latest.containsKey(id)) {
         silencesAmong(Set.of(id)).forEach(this::closeIfOver);

@@ -10,17 +10,14 @@ import java.util.List;
 public final class Timing {
   public static final long PROMISE = 10_000_000;
 
-  /** The leader flags whatever is not checked by now. The rest is for storing and reading that. */
+  /** Whatever is not checked by now lies under a gap. The rest is for storing and reading that. */
   public static final long OVERDUE = PROMISE * 85 / 100;
 
-  /** Short of processor time it opens a gap sooner, since an election and a write take seconds. */
-  public static final long OVERDUE_WHILE_STARVED = PROMISE * 60 / 100;
-
-  /** If checking is about to be late anyway, it does so by now, which leaves 5 s for the leader's death. */
-  public static final long OVERDUE_WHILE_FALLING_BEHIND = PROMISE / 2;
-
-  /** While most disks stall it does so at once, since its write may wait for two stalls. */
-  public static final long OVERDUE_WHILE_DISKS_STALL = PROMISE * 30 / 100;
+  /**
+   * A node that has sent nothing for this long is no longer waited for. That leaves just the time
+   * to report what has waited with it. See journal/decisions/waiting-for-late-nodes.md.
+   */
+  public static final long NODE_AWAITED = PROMISE * 84 / 100;
 
   /** A monitor with so long a backlog is overloaded, and its reports are about to be late. */
   public static final long OVERLOADED = PROMISE * 75 / 100;
@@ -31,7 +28,7 @@ public final class Timing {
   /** A question that is not answered by now counts as a loss. */
   public static final long ANSWER_AWAITED = PROMISE * 60 / 100;
 
-  /** A node that has sent nothing for this long is no longer waited for. */
+  /** A node that has sent nothing for this long is shown as silent, and may be declared gone. */
   public static final long NODE_SILENT = PROMISE / 2;
 
   /** An agent finds another monitor, and sends again what was not confirmed, within this time. */
@@ -87,6 +84,7 @@ public final class Timing {
             ANSWER_AWAITED,
             OUTCOME_AWAITED,
             OVERLOADED,
+            NODE_AWAITED,
             OVERDUE,
             PROMISE);
     if (!limits.equals(limits.stream().sorted().distinct().toList())

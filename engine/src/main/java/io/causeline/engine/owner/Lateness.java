@@ -21,7 +21,7 @@ final class Lateness {
   private static final long PATIENCE_IN_BACKLOG = 3 * Timing.PROMISE / 2;
 
   /** A node is waited for until it is declared silent, which takes a moment too. */
-  private static final long WAIT_MAX = Timing.NODE_SILENT + 2 * Timing.RETRY;
+  private static final long WAIT_MAX = Timing.NODE_AWAITED + 2 * Timing.RETRY;
 
   private long present;
 

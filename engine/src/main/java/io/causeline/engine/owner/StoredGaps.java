@@ -17,15 +17,6 @@ import java.util.Set;
  * monitors have widened. The host reads them from the ledger's feed.
  */
 public final class StoredGaps {
-  /** The reasons that the leader gives. */
-  public static final String LATE = "checking fell over 8 s behind, so reports may come late";
-
-  public static final String OVERLOADED =
-      "checking fell behind under overload, so reports may come late";
-
-  public static final String AFTER_OUTAGE =
-      "checking is catching up after an outage of the monitors, so reports may come late";
-
   /** The doubts that more time, or records that come late, can end. */
   private static final Set<Cause> PASSING =
       EnumSet.of(

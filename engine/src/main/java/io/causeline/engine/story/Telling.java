@@ -33,7 +33,7 @@ public final class Telling {
   private static final int CAUSES_OF_A_KEYS_EVENT = 24;
 
   /** By then a node has sent its records, or counts as silent. */
-  private static final long ARRIVED_AFTER = Timing.NODE_SILENT + Timing.RETRY;
+  private static final long ARRIVED_AFTER = Timing.NODE_AWAITED + Timing.RETRY;
 
   /** An event's effects are sought for this long after the story's end. */
   private static final long EFFECTS_PAST_THE_END = 60_000_000;

@@ -41,6 +41,11 @@ public final class OldEntries {
     return entry.format() >= 7;
   }
 
+  /** Whether the gap for lateness follows from the partitions' progress, with no leader's word. */
+  public static boolean derivesLateness(Command.Entry entry) {
+    return entry.format() >= 11;
+  }
+
   /** Whether a gap's {@code checkedLate} is kept only while it is true of the whole gap. */
   public static boolean provesLateChecks(int entryFormat) {
     return entryFormat >= 7;

@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.ledger.Basis;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Submit.class),
   @JsonSubTypes.Type(Command.RegisterNode.class),
   @JsonSubTypes.Type(Command.SetNodeStatus.class),
+  @JsonSubTypes.Type(Command.NoteLate.class),
+  @JsonSubTypes.Type(Command.NoteReaches.class),
   @JsonSubTypes.Type(Command.ApplyRules.class),
   @JsonSubTypes.Type(Command.EditSet.class),
   @JsonSubTypes.Type(Command.AddWebhook.class),
@@ -98,6 +101,10 @@ public sealed interface Command {
       requireNonNull(status);
     }
   }
+
+  record NoteLate(int node, long since) implements Command {}
+
+  record NoteReaches(Map<Integer, Long> bySerial) implements Command {}
 
   /** An operator's command, which {@link RecentChanges} may refuse. */
   record Change(Basis basis, String subject, Command command) implements Command {}
@@ -171,6 +178,7 @@ public sealed interface Command {
 
   record AddToCatalog(List<Sighting> sightings) implements Command {}
 
+  /** {@code through} is 0 from format 11 on. */
   record Flag(List<Gap> gaps, long through) implements Command {}
 
   record Assign(List<String> workers) implements Command {}

@@ -8,7 +8,8 @@ import io.causeline.ledger.Deletions;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Meter;
-import io.causeline.ledger.OverloadGap;
+import io.causeline.ledger.Overdue;
+import io.causeline.ledger.migration.OldOverloadGap;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.SkippedPositions;
 import io.causeline.ledger.View;
@@ -69,7 +70,15 @@ public final class Head implements Cloneable {
   long furtherOpenParts;
 
   Set<String> openLosses = Set.of();
-  public @Nullable OverloadGap overloadGap;
+  public @Nullable OldOverloadGap overloadGap;
+  Overdue overdue = Overdue.NONE;
+
+  /** The earliest of {@link #checkedThrough} as it was before the latest entry. */
+  long checkedBefore;
+
+  /** While the overdue gap is open: what was settled after this time had its answer in time. */
+  long lateThrough;
+
   int lastNode;
   ForgottenNodes forgottenNodes = ForgottenNodes.NONE;
   long rosterChangedAt;

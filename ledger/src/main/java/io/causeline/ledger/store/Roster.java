@@ -67,10 +67,20 @@ public final class Roster {
     }
     NodeState old = node.state();
     if (old.status() != Status.EXITED && old.status() != Status.GONE) {
+      long lateSince = status == Status.GONE ? old.lateSince() : 0;
       NodeState next =
-          new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt(), old.origin());
+          new NodeState(
+              id, old.name(), old.joinedAt(), status, since, old.begunAt(), old.origin(), lateSince);
       store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
       follower.changed(old, next, writing);
+    }
+  }
+
+  void noteLate(int id, long since, Head head, Database.Writing writing) {
+    StoredNode node = byId.get(id);
+    if (node != null && node.state().status() == Status.LIVE) {
+      NodeState next = node.state().withLateSince(since);
+      store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
     }
   }
 

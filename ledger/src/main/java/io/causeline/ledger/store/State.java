@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.NamedSet;
-import io.causeline.ledger.OverloadGap;
+import io.causeline.ledger.migration.OldOverloadGap;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.SetVersion;
@@ -194,6 +194,10 @@ public final class State {
       // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
       long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();
       roster.setStatus(change.node(), change.status(), since, head, writing);
+    } else if (command instanceof Command.NoteLate late) {
+      roster.noteLate(late.node(), late.since(), head, writing);
+    } else if (command instanceof Command.NoteReaches noted) {
+      OverdueWriter.noteReaches(noted.bySerial(), rules, head);
     } else if (command instanceof Command.DeclareGone gone) {
       roster.declareGone(gone.silent(), gone.since(), head, writing);
     } else if (command instanceof Command.NoteEnd seen) {
@@ -248,8 +252,8 @@ public final class State {
       if (!webhooks.isOfRemoved(cursor.consumer())) {
         head.advance(cursor.consumer(), cursor.sequence());
       }
-    } else if (command instanceof Command.Flag flag && flag.through() == Ledger.UNTIL_CAUGHT_UP) {
-      OverloadGap.open(flag.gaps(), this, writing);
+    } else if (command instanceof Command.Flag flag && flag.through() == OldOverloadGap.UNTIL_CAUGHT_UP) {
+      OldOverloadGap.open(flag.gaps(), this, writing);
     } else if (command instanceof Command.Flag flag) {
       flag.gaps().forEach(gaps::add);
       if (!UnheardTime.isLost(flag.through(), head)) {

@@ -3,7 +3,8 @@ package io.causeline.ledger.store;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.OverloadGap;
+import io.causeline.ledger.migration.OldEntries;
+import io.causeline.ledger.migration.OldOverloadGap;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.ledger.Views;
@@ -174,7 +175,12 @@ public final class Store implements AutoCloseable {
       byte[] json = entry.getStateMachineLogEntry().getLogData().toByteArray();
       Command.Entry commands = Entries.read(json);
       state.head.entryFormat = commands.format();
-      OverloadGap.follow(Math.max(state.head.time, commands.time()), state, writing);
+      if (OldEntries.derivesLateness(commands)) {
+        OldOverloadGap.end(state.head, writing);
+        OverdueWriter.follow(commands, state.head, () -> summary().view(), writing);
+      } else {
+        OldOverloadGap.follow(Math.max(state.head.time, commands.time()), state, writing);
+      }
       new StoredPeers(state, writing).takeInOldGaps();
       commands.batches().forEach(batch -> apply(batch, commands, writing));
       state.head.entryFormat = Format.CURRENT;
@@ -197,6 +203,7 @@ public final class Store implements AutoCloseable {
             state.roster.idByRun(),
             head.checkedThrough,
             head.openSince,
+            head.overdue,
             ViolatedMarks.counts(head, state.rules),
             head.meters,
             head.fleetOff,

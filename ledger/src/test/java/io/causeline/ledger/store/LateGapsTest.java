@@ -3,6 +3,9 @@ package io.causeline.ledger.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.wire.Keys;
+import java.util.stream.IntStream;
+import java.util.HashMap;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Samples;
@@ -36,7 +39,9 @@ class LateGapsTest {
       Series series = new Series();
       long passed = start + SECOND;
       now.set(passed);
-      writer.flag(List.of(), passed).get();
+      Map<Integer, Long> all = new HashMap<>();
+      IntStream.range(0, Keys.PARTITIONS).forEach(partition -> all.put(partition, passed));
+      writer.submit(new Findings(List.of(), List.of(), List.of(), all, Map.of())).get();
       now.addAndGet(7 * SECOND);
       writer.submit(findings(1), series, start).get();
       now.addAndGet(2 * SECOND);

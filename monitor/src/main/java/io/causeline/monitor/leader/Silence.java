@@ -1,5 +1,6 @@
 package io.causeline.monitor.leader;
 
+import java.util.concurrent.CompletableFuture;
 import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -14,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
- * Says which nodes are silent, back or exited. A wrong "silent" costs a gap, so a node is blamed
+ * Says which nodes are late, silent, back or exited. Checking waits for a late one, and goes on
+ * without a silent one. That costs a gap, so a node is blamed
  * only if this monitor could have heard of it. Only its agent or an operator says that one is gone:
  * a node that its cluster has removed may run on.
  */
@@ -23,6 +25,9 @@ public final class Silence {
 
   /** The time that agents get to find a monitor, after this one was down, paused or cut off. */
   private static final long GRACE_MICROS = Timing.AGENT_RESENDS + Timing.RETRY;
+
+  /** No wait for a node makes checking this late, so an outage or an overload has. */
+  private static final long FAR_BEHIND_MICROS = Timing.NODE_AWAITED + Timing.AGENT_RESENDS;
 
   private final Ledger ledger;
   private final NodeMarks marks;
@@ -52,7 +57,7 @@ public final class Silence {
   public void judge(View view, long now, long monotonic) {
     boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
     long checked = view.overallCheckedThrough();
-    boolean afterOutage = now - checked > Timing.OVERDUE || monotonic - deafUntil < Timing.OVERDUE;
+    boolean afterOutage = now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
     for (NodeState node : view.roster()) {
       if (NodeMarks.hasEnded(node)) {
         advances.remove(node.id());
@@ -75,34 +80,40 @@ public final class Silence {
       advance = new Advance(heard, now);
       advances.put(node.id(), advance);
     }
+    long unheardFor = now - heard;
+    boolean arriving = now - advance.at() < BACK_MICROS;
+    // The node was waited for until now, so it was heard through what has been checked.
+    long since = mark.watermark() > 0 ? heard : Math.max(heard, checked);
     if (mark.exited()) {
       declare(node, NodeState.Status.EXITED, mark.watermark());
-    } else if (node.status() == NodeState.Status.SILENT && now - heard < BACK_MICROS) {
-      declare(node, NodeState.Status.LIVE, heard);
-    } else if (now - heard > Timing.AGENT_RESENDS && mayBlame) {
-      boolean arriving = now - advance.at() < BACK_MICROS;
-      // A node that its cluster has removed, unheard since, gets only the time to change monitors.
-      boolean silent = now - heard > Timing.NODE_SILENT || (!arriving && mark.removedAt() > heard);
-      if (silent
-          && node.status() == NodeState.Status.LIVE
-          // After an outage, which no silence can undo, a node gets the time to send its backlog.
-          && !(arriving && afterOutage)) {
-        // The node was waited for until now, so it was heard through what has been checked.
-        long since = mark.watermark() > 0 ? heard : Math.max(heard, checked);
-        if (mark.watermark() == 0 && Joins.mayBeUnread(node, checked)) {
-          neverHeard.accept(node);
-        }
-        declare(node, NodeState.Status.SILENT, since);
+    } else if (node.status() == NodeState.Status.SILENT) {
+      if (unheardFor < BACK_MICROS) {
+        declare(node, NodeState.Status.LIVE, heard);
       }
+    } else if (node.isLate() && unheardFor < Timing.AGENT_RESENDS) {
+      write(node, ledger.noteLate(node.id(), 0));
+    } else if (!mayBlame || (arriving && afterOutage)) {
+      // After an outage, which no silence can undo, a node gets the time to send its backlog.
+    } else if (unheardFor > Timing.NODE_AWAITED
+        // A node that its cluster has removed, unheard since, gets only the time to change monitors.
+        || (unheardFor > Timing.AGENT_RESENDS && !arriving && mark.removedAt() > heard)) {
+      if (mark.watermark() == 0 && Joins.mayBeUnread(node, checked)) {
+        neverHeard.accept(node);
+      }
+      declare(node, NodeState.Status.SILENT, since);
+    } else if (unheardFor > Timing.NODE_SILENT
+        && (!node.isLate() || (!arriving && heard > node.lateSince()))) {
+      write(node, ledger.noteLate(node.id(), since));
     }
   }
 
   private void declare(NodeState node, NodeState.Status status, long since) {
+    write(node, ledger.setNodeStatus(node.id(), status, since));
+  }
+
+  /** A write that fails is made again by a later round, if it is still called for. */
+  private void write(NodeState node, CompletableFuture<Void> write) {
     beingWritten.add(node.id());
-    // A write that fails is made again by a later round, if it is still called for.
-    var unused =
-        ledger
-            .setNodeStatus(node.id(), status, since)
-            .whenComplete((done, failure) -> beingWritten.remove(node.id()));
+    var unused = write.whenComplete((done, failure) -> beingWritten.remove(node.id()));
   }
 }

@@ -40,7 +40,7 @@ public final class UnheardRaces {
     if (due && rules.version() == view.rules().version()) {
       flagged = view.storage().outages();
       List<Gap> gaps = gaps(view, rules);
-      write = gaps.isEmpty() ? CompletableFuture.completedFuture(null) : ledger.flag(gaps, 0);
+      write = gaps.isEmpty() ? CompletableFuture.completedFuture(null) : ledger.flag(gaps);
     }
   }
 

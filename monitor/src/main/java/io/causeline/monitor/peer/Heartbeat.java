@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineage the id of the history that the sender works in; 0 until it knows one
  * @param rosterTime how far its view of the ledger reaches
+ * @param checkedThrough the earliest of all partitions, in that view
  * @param logBegins the earliest slice in its log
  * @param marks those of its own agents, and with {@code details} those of all running nodes
  * @param details sent about once a second
@@ -21,6 +22,7 @@ public record Heartbeat(
     Times times,
     long lineage,
     long rosterTime,
+    long checkedThrough,
     long logBegins,
     Listening listening,
     MonitorState standing,
@@ -67,13 +69,14 @@ public record Heartbeat(
   public static ByteWriter common(
       long lineage,
       long rosterTime,
+      long checkedThrough,
       long logBegins,
       Listening listening,
       MonitorState standing,
       List<NodeMarks.Mark> marks,
       @Nullable Details details) {
-    ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime).int64(logBegins);
-    out.int64(listening.since()).int64(listening.through());
+    ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime).int64(checkedThrough);
+    out.int64(logBegins).int64(listening.since()).int64(listening.through());
     standing.write(out);
     out.varint(marks.size());
     marks.forEach(mark -> mark.write(out));
@@ -113,6 +116,7 @@ public record Heartbeat(
     ByteReader in = new ByteReader(body);
     return new Heartbeat(
         readTimes(in),
+        in.int64(),
         in.int64(),
         in.int64(),
         in.int64(),

@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
 import io.causeline.ledger.CurrentArchive;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
@@ -47,7 +48,7 @@ public final class SimStore implements AutoCloseable {
   /** What the leader puts in its entries. */
   public long listeningSince;
 
-  int format = Format.CURRENT;
+  public int format = Format.CURRENT;
 
   public SimStore(List<Member> members) {
     this.members = members;
@@ -88,7 +89,7 @@ public final class SimStore implements AutoCloseable {
   }
 
   public StoredFindings archive() {
-    return new CurrentArchive(store::query, () -> {});
+    return new CurrentArchive(store::query, meanwhile -> {});
   }
 
   public void submit(Findings findings, long time) {
@@ -143,6 +144,14 @@ public final class SimStore implements AutoCloseable {
 
   public void flag(List<Gap> gaps, long through, long time) {
     apply(new Command.Flag(gaps, through), time);
+  }
+
+  public void noteLate(int node, long since, long time) {
+    apply(new Command.NoteLate(node, since), time);
+  }
+
+  public void noteReaches(Map<Integer, Long> bySerial, long time) {
+    apply(new Command.NoteReaches(bySerial), time);
   }
 
   public void forgetNodes(List<Integer> nodes, long time) {

@@ -39,6 +39,7 @@ class SilenceTest {
             switch (method.getName()) {
               case "setNodeStatus" ->
                   store.setNodeStatus((int) given[0], (Status) given[1], (long) given[2], now);
+              case "noteLate" -> store.noteLate((int) given[0], (long) given[1], now);
               case "submit" -> store.submit((Findings) given[0], now);
               default -> {
                 return proxy(

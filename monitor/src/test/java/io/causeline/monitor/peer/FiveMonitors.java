@@ -44,7 +44,7 @@ public final class FiveMonitors implements PeerLinks {
     var times = new Heartbeat.Times(0, now, 0, 0, 0, 0);
     for (String name : MEMBERS.subList(1, MEMBERS.size())) {
       if (!unheard.contains(name)) {
-        peers.heard(name, new Heartbeat(times, 0, 0, 0, Listening.NEVER, STORING, List.of(), null));
+        peers.heard(name, new Heartbeat(times, 0, 0, 0, 0, Listening.NEVER, STORING, List.of(), null));
       }
     }
     peers.tick();

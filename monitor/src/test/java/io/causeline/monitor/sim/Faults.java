@@ -135,6 +135,21 @@ final class Faults {
     }
   }
 
+  /** One node after another holds its batches back for 2 to 8 s, so that some always do. */
+  void delayNodes(long lasting) {
+    List<SimAgent> nodes = List.copyOf(world.agents.subList(0, 3));
+    for (int turn = 0; turn * 3 * SECOND < lasting; turn++) {
+      SimAgent node = nodes.get(turn % nodes.size());
+      long delay = dice.between(2 * SECOND, 8 * SECOND);
+      timeline.after(
+          turn * 3 * SECOND,
+          () -> {
+            tell(node.name + " holds its batches back", delay);
+            node.holdBatchesFor(delay);
+          });
+    }
+  }
+
   void editRules() {
     int form = dice.below(Workload.SPARE_FORMS.size());
     tell("the spare rule gets form " + form, 0);

@@ -3,6 +3,7 @@ package io.causeline.monitor.sim;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
+import io.causeline.monitor.ShownOverdue;
 import io.causeline.monitor.sim.Workload.Shipment;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
@@ -63,6 +64,14 @@ final class Oracle {
   private final HealthyTime healthy = new HealthyTime();
   private long checkedThrough;
 
+  /** The latest {@code checkedThrough} that any monitor has shown. */
+  private long told;
+
+  private final Set<Violation> answered = new HashSet<>();
+
+  /** The ids of the gaps that a monitor has shown before the ledger had them. */
+  final Set<String> shownUnstored = new HashSet<>();
+
   private record Violation(String rule, Shipment shipment) {
     int partition() {
       return Keys.partition(rule, List.of(shipment.id));
@@ -93,15 +102,14 @@ final class Oracle {
     world.ledger.view().counts().forEach(this::checkCounts);
     noteNewViolations();
     long now = world.timeline.now();
-    longestLag = Math.max(longestLag, checkedThrough == 0 ? 0 : now - checkedThrough);
+    noteTold(world.ledger.checkedThrough());
     checkedThrough = world.ledger.checkedThrough();
     healthy.told(checkedThrough, now);
     for (Violation violation : List.copyOf(open)) {
       if (reportIds.containsKey(violation) || isUnderGap(violation)) {
         open.remove(violation);
         unreported.add(violation);
-        long settledAt = violation.shipment().trueReleasedAt + violation.settlesAfter();
-        longestWait = Math.max(longestWait, now - settledAt);
+        noteAnswer(violation);
       } else if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK
           < checkedThrough) {
         throw new AssertionError("silent miss: " + violation);
@@ -109,6 +117,36 @@ final class Oracle {
     }
     unreported.removeIf(reportIds::containsKey);
     unreported.forEach(this::checkAGapStillStands);
+  }
+
+  /** Takes what a monitor shows its readers ahead of the ledger. */
+  void shown(ShownOverdue overdue) {
+    if (overdue.checkedThrough() <= told && overdue.unstored().isEmpty()) {
+      return;
+    }
+    noteNewViolations();
+    noteTold(overdue.checkedThrough());
+    overdue.unstored().forEach(part -> shownUnstored.add(part.id()));
+    for (Violation violation : open) {
+      if (overdue.after(0).stream().anyMatch(part -> covers(part, violation))) {
+        noteAnswer(violation);
+      } else if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK
+          < overdue.checkedThrough()) {
+        throw new AssertionError("silent miss, ahead of the ledger: " + violation);
+      }
+    }
+  }
+
+  private void noteTold(long through) {
+    longestLag = Math.max(longestLag, told == 0 ? 0 : world.timeline.now() - told);
+    told = Math.max(told, through);
+  }
+
+  private void noteAnswer(Violation violation) {
+    if (answered.add(violation)) {
+      long settledAt = violation.shipment().trueReleasedAt + violation.settlesAfter();
+      longestWait = Math.max(longestWait, world.timeline.now() - settledAt);
+    }
   }
 
   /**

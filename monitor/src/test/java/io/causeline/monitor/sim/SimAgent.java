@@ -45,6 +45,7 @@ final class SimAgent {
   private int node;
   private long joinedAt;
   private long skew;
+  private long heldUntil;
   private @Nullable MemoryNode memory;
   private @Nullable Connection connection;
   private int monitorIndex;
@@ -81,6 +82,11 @@ final class SimAgent {
   /** The node's idea of cluster time. */
   long clock() {
     return Math.max(joinedAt + 1, timeline.now() + skew);
+  }
+
+  /** It runs on and stays connected, and sends what it has recorded only afterwards. */
+  void holdBatchesFor(long micros) {
+    heldUntil = timeline.now() + micros;
   }
 
   void kill() {
@@ -162,6 +168,10 @@ final class SimAgent {
 
     void transmit() {
       broken |= !process.isAlive();
+      if (timeline.now() < heldUntil) {
+        heardAt = timeline.now();
+        return;
+      }
       for (cursor = cursor < 0 ? -1 : Math.max(cursor, oldest);
           cursor >= 0 && cursor < spool.size();
           cursor++) {

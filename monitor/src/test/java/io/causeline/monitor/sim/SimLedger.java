@@ -103,7 +103,7 @@ final class SimLedger implements AutoCloseable {
   /** As {@code nodes gone} does, if the node is silent. */
   void declareGone(String name) {
     for (NodeState node : roster()) {
-      if (node.name().equals(name) && node.status() == Status.SILENT) {
+      if (node.name().equals(name) && (node.status() == Status.SILENT || node.isLate())) {
         store.setNodeStatus(node.id(), Status.GONE, timeline.now(), timeline.now());
         readBack();
       }
@@ -165,6 +165,11 @@ final class SimLedger implements AutoCloseable {
     for (SimMonitor monitor : world.monitors) {
       if (monitor.running() && monitor.process != null && world.dice.chance(0.7)) {
         monitor.process.ledger.work();
+      }
+    }
+    for (SimMonitor monitor : world.monitors) {
+      if (monitor.running() && monitor.process != null) {
+        world.oracle.shown(monitor.process.stages.overdue(monitor.process.ledger.view()));
       }
     }
     return true;
@@ -318,8 +323,18 @@ final class SimLedger implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> flag(List<Gap> gaps, long through) {
-      return write(time -> store.flag(gaps, through, time));
+    public CompletableFuture<Void> flag(List<Gap> gaps) {
+      return write(time -> store.flag(gaps, 0, time));
+    }
+
+    @Override
+    public CompletableFuture<Void> noteReaches(Map<Integer, Long> bySerial) {
+      return write(time -> store.noteReaches(bySerial, time));
+    }
+
+    @Override
+    public CompletableFuture<Void> noteLate(int node, long since) {
+      return write(time -> store.noteLate(node, since, time));
     }
 
     @Override

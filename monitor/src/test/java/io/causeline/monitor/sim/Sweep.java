@@ -18,6 +18,7 @@ public final class Sweep {
       List.of(
           Scenario.BURST,
           Scenario.BACKLOG,
+          Scenario.LATE_NODES,
           Scenario.FULL_DISKS,
           Scenario.RESTART,
           Scenario.WIPED_IN_TURN,

@@ -1,5 +1,6 @@
-package io.causeline.ledger;
+package io.causeline.ledger.migration;
 
+import io.causeline.ledger.View;
 import io.causeline.ledger.store.Database;
 import io.causeline.ledger.store.GapWriter;
 import io.causeline.ledger.store.Head;
@@ -14,10 +15,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The open gap that the leader asks for before overload can make an answer late. It covers all that
- * is not checked yet and all that follows, so no later write, election or reader has to be quick.
- * The ledger closes it once checking has caught up. It then keeps only the time whose answers came
- * too late, which is usually none. See journal/decisions/open-gap-under-overload.md.
+ * The open gap that the leader asked for under overload, up to format 10. Entries of those formats
+ * still move it as they did, and the first later one closes it.
  *
  * @param ids its parts, since rules reach back by different times
  * @param rulesVersion the rules that it names
@@ -25,14 +24,17 @@ import java.util.Objects;
  * @param promisedBefore {@link View#promisedThrough} as it was before the latest entry
  * @param lateThrough what was settled after this time had its report, or another gap, in time
  */
-public record OverloadGap(
+public record OldOverloadGap(
     List<String> ids, int rulesVersion, long behindAt, long promisedBefore, long lateThrough) {
 
+  /** In place of a time, in a {@code Flag} that opens it. */
+  public static final long UNTIL_CAUGHT_UP = Long.MAX_VALUE;
+
   /** While it is open, the time that readers are told is this far behind the ledger's. */
-  static final long TOLD_BEHIND_MICROS = 4_500_000;
+  private static final long TOLD_BEHIND_MICROS = 4_500_000;
 
   /** Checking that is less behind than this has caught up. */
-  public static final long CAUGHT_UP_MICROS = 3_000_000;
+  private static final long CAUGHT_UP_MICROS = 3_000_000;
 
   /** Waiting for a silent node does not put checking this far behind. */
   private static final long FAR_BEHIND_MICROS = 7_300_000;
@@ -51,7 +53,7 @@ public record OverloadGap(
     boolean namesAll =
         state.rules.current().rules().stream()
             .allMatch(it -> !it.on() || named.contains(it.name()));
-    OverloadGap earlier = head.overloadGap;
+    OldOverloadGap earlier = head.overloadGap;
     if (!namesAll || (earlier == null && lag(head.time, head) < CAUGHT_UP_MICROS)) {
       return;
     }
@@ -59,10 +61,10 @@ public record OverloadGap(
     int version = state.rules.current().version();
     parts.forEach(new GapWriter(head, writing)::add);
     if (earlier == null) {
-      head.overloadGap = new OverloadGap(ids, version, head.time, head.promisedThrough(), 0);
+      head.overloadGap = new OldOverloadGap(ids, version, head.time, head.promisedThrough(), 0);
     } else {
       earlier.close(earlier.lateThrough, head, writing);
-      head.overloadGap = new OverloadGap(ids, version, earlier.behindAt, earlier.promisedBefore, 0);
+      head.overloadGap = new OldOverloadGap(ids, version, earlier.behindAt, earlier.promisedBefore, 0);
     }
     head.advance(View.UNDER_OPEN_GAP, head.time - TOLD_BEHIND_MICROS);
   }
@@ -70,13 +72,13 @@ public record OverloadGap(
   /** Call it before an entry's commands. Its time is about when the entry before it was stored. */
   public static void follow(long time, State state, Database.Writing writing) {
     Head head = state.head;
-    OverloadGap before = head.overloadGap;
+    OldOverloadGap before = head.overloadGap;
     if (before == null) {
       return;
     }
     long lag = lag(time, head);
     var now =
-        new OverloadGap(
+        new OldOverloadGap(
             before.ids,
             before.rulesVersion,
             lag >= FAR_BEHIND_MICROS ? time : before.behindAt,
@@ -94,6 +96,15 @@ public record OverloadGap(
       now.close(end, head, writing);
     } else {
       head.advance(View.UNDER_OPEN_GAP, time - TOLD_BEHIND_MICROS);
+    }
+  }
+
+  /** It keeps all the time that readers were told of on its strength. */
+  public static void end(Head head, Database.Writing writing) {
+    OldOverloadGap open = head.overloadGap;
+    if (open != null) {
+      head.overloadGap = null;
+      open.close(head.cursors.getOrDefault(View.UNDER_OPEN_GAP, 0L), head, writing);
     }
   }
 

@@ -1,0 +1,65 @@
+package io.causeline.monitor;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.ledger.Overdue;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.report.Gap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a monitor shows of the {@link Overdue} gap without waiting for the ledger, as in an
+ * election. It rests on acknowledged progress alone, and the ledger's next entry stores the same.
+ *
+ * @param stored the parts that the ledger has, whose last lies at {@code position} in the feed
+ * @param unstored those that it lacks, or has too narrow
+ * @param checkedThrough every violation that was settled by then has a report or a gap
+ */
+public record ShownOverdue(
+    List<Gap> stored, long position, List<Gap> unstored, long checkedThrough) {
+
+  /** Any thread may ask. {@code listeningSince} is the end of the last outage. */
+  static ShownOverdue of(Surroundings around, View view, long listeningSince) {
+    Peers peers = around.peers();
+    long now = around.clock().now();
+    // A view that only trails the others' says nothing of how late checking is.
+    long checked = view.overallCheckedThrough();
+    for (Peers.Peer peer : peers.live()) {
+      checked = Math.max(checked, peer.latest().checkedThrough());
+    }
+    Overdue overdue = view.overdue();
+    boolean isDue =
+        view.clusterId() != 0
+            && view.lineageId() == peers.lineage()
+            && around.clock().known()
+            && peers.inTouchFor(Timing.QUICK_RETRY)
+            && now - Math.max(checked, overdue.isOpen() ? 0 : listeningSince)
+                >= Overdue.SHOWN_MICROS;
+    if (!isDue) {
+      return new ShownOverdue(List.of(), 0, List.of(), view.toldThrough());
+    }
+    List<Gap> unstored = overdue.partsToState(view, view.checkedThrough(), now);
+    // With no gap to stand on, a node may have joined of which this view knows nothing.
+    long told = overdue.isOpen() || !unstored.isEmpty() ? now - Overdue.SHOWN_MICROS : 0;
+    return new ShownOverdue(
+        overdue.parts(), overdue.position(), unstored, Math.max(view.toldThrough(), told));
+  }
+
+  /** The parts that a reader of the feed, who has come this far, has yet to get. */
+  public List<Gap> after(long readersPosition) {
+    Map<String, Gap> parts = new LinkedHashMap<>();
+    if (readersPosition < position) {
+      stored.forEach(part -> parts.put(part.id(), part));
+    }
+    unstored.forEach(part -> parts.put(part.id(), part));
+    return List.copyOf(parts.values());
+  }
+
+  /** 1 if it is open here and not yet in the ledger, else 0. */
+  int gapsUncounted() {
+    return stored.isEmpty() && !unstored.isEmpty() ? 1 : 0;
+  }
+}

@@ -1,0 +1,118 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
+import io.causeline.report.Incident;
+import io.causeline.report.NodeState;
+import io.causeline.report.Times;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checking waits for a node whose records are late, for as long as reports can still be in time. */
+class LateNodesTest {
+  private final World world = new World(3);
+
+  @BeforeEach
+  void start() {
+    world.monitors.forEach(SimMonitor::start);
+    for (int node = 0; node < 3; node++) {
+      world.addAgent();
+    }
+    world.timeline.every(
+        60 * MILLI,
+        () -> {
+          world.workload.book();
+          return true;
+        });
+    pass(12 * SECOND);
+  }
+
+  @AfterEach
+  void close() {
+    world.ledger.close();
+  }
+
+  @Test
+  void aFleetInWhichSomeNodeIsAlwaysLateHasNoGap() {
+    for (int turn = 0; turn < 8; turn++) {
+      world.agents.get(turn % 3).holdBatchesFor(7 * SECOND);
+      pass(3 * SECOND);
+    }
+    pass(8 * SECOND);
+
+    assertThat(world.ledger.gaps).isEmpty();
+    assertThat(world.oracle.longestWait).isBetween(6 * SECOND, 8_500 * MILLI);
+  }
+
+  @Test
+  void aNodeThatIsEightSecondsLateLeavesNoTriggerUnderAGap() {
+    world.agents.get(0).holdBatchesFor(8 * SECOND);
+    pass(7 * SECOND);
+    assertThat(world.ledger.roster()).filteredOn(NodeState::isLate).hasSize(1);
+    pass(6 * SECOND);
+
+    assertThat(world.ledger.roster()).noneMatch(NodeState::isLate);
+    assertThat(world.ledger.gaps.values()).allMatch(gap -> gap.from().equals(gap.to()));
+    assertThat(world.oracle.longestWait).isLessThan(9_500 * MILLI);
+  }
+
+  @Test
+  void aDeadNodeIsOneIncidentAndMakesNoReportLate() {
+    world.agents.get(0).kill();
+    pass(20 * SECOND);
+
+    assertThat(world.ledger.reports.values())
+        .isNotEmpty()
+        .allMatch(it -> it.acknowledgedAt().isBefore(it.settledAt().plusSeconds(10)));
+    assertThat(world.ledger.gaps.values())
+        .filteredOn(gap -> gap.cause() == Cause.BEHIND)
+        .allMatch(gap -> gap.from().equals(gap.to()));
+    assertThat(Incident.of(world.ledger.gaps.values()))
+        .singleElement()
+        .matches(it -> it.head().reason().equals("node-0 fell silent"));
+  }
+
+  @Test
+  void theWaitEndsOnceTheNodeIsDeclaredGone() {
+    world.agents.get(0).kill();
+    pass(5_500 * MILLI);
+    world.ledger.declareGone("node-0");
+    pass(10 * SECOND);
+
+    assertThat(world.oracle.longestLag).isLessThan(7_500 * MILLI);
+    assertThat(Incident.of(world.ledger.gaps.values()))
+        .singleElement()
+        .matches(it -> !it.isOpen() && it.head().reason().equals("node-0 fell silent"));
+  }
+
+  @ParameterizedTest(name = "at second {0} of the wait")
+  @ValueSource(doubles = {4.5, 7, 8.2})
+  void theLeadersDeathDuringTheWaitMakesNoAnswerLate(double second) {
+    long diedAt = world.timeline.now();
+    world.agents.get(0).kill();
+    pass((long) (second * SECOND));
+    Objects.requireNonNull(world.ledger.leader()).kill();
+    world.ledger.electNoSoonerThan(5 * SECOND);
+    pass(20 * SECOND);
+
+    assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);
+    assertThat(world.oracle.longestLag).isLessThan(10 * SECOND);
+    assertThat(world.oracle.shownUnstored).isNotEmpty().isSubsetOf(world.ledger.gaps.keySet());
+    assertThat(world.ledger.gaps.values())
+        .filteredOn(gap -> gap.cause() == Cause.BEHIND)
+        .map(Gap::to)
+        .allMatch(to -> Times.micros(to) < diedAt + 6 * SECOND);
+  }
+
+  private void pass(long micros) {
+    world.timeline.runUntil(world.timeline.now() + micros);
+  }
+}
