@@ -45,7 +45,7 @@ class CheckedLateTest {
     }
     breaksTheRule(scene.east.start("Dock", 1).receives(hop));
     Instant broken = scene.now();
-    scene.hearLate(ofMillis(200));
+    scene.hearLate(ofSeconds(2));
     scene.pass(ofMillis(100));
     scene.delayMessages(ofMillis(100));
     if (firstPassWaits) {

@@ -136,9 +136,8 @@ class LateDespiteSilenceTest {
     silenceAcrossTheExpiryOfAnother(() -> {});
   }
 
-  /** The open find ordeal-3-takeover. */
+  /** ordeal-3-takeover. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void soItDoesThroughATakeover() {
     silenceAcrossTheExpiryOfAnother(
         () -> {

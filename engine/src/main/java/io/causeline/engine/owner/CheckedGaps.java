@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.owner.late.LackGaps;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import java.util.ArrayDeque;

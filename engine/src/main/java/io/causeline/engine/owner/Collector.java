@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.wire.LossCause;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.gap.GapBook;
@@ -70,7 +71,7 @@ final class Collector {
     List<Partition> collected = new ArrayList<>();
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), told, gaps);
-      if (partition.copy == null && !partition.pass.hasNews) {
+      if (partition.debts.isEmpty() && !partition.pass.hasNews) {
         continue;
       }
       partition.pass.hasNews = false;
@@ -124,8 +125,8 @@ final class Collector {
   private List<Gap> takeGaps(List<Partition> all, Situation situation) {
     GapBook.Stated stated = gaps.take(situation.openLosses(), told);
     for (Partition partition : stated.gaps().isEmpty() ? List.<Partition>of() : all) {
-      for (Copy copy : partition.copies()) {
-        stated.gaps().forEach(gap -> copy.gaps.note(gap, stated, partition.number));
+      for (Snapshot snapshot : partition.debts.snapshots()) {
+        stated.gaps().forEach(gap -> snapshot.gaps.note(gap, stated, partition.number));
       }
     }
     return stated.gaps();
@@ -163,7 +164,7 @@ final class Collector {
         count -> byId.merge(gap.id(), gap.checkedLateIn(partition.number, count), Gap::mergedWith));
     if (left.orElse(1) > 0) {
       // The next late pass may leave fewer.
-      partition.copies().forEach(copy -> copy.gaps.keep(gap));
+      partition.debts.snapshots().forEach(snapshot -> snapshot.gaps.keep(gap));
     }
   }
 

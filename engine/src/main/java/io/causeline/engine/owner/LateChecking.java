@@ -1,5 +1,13 @@
 package io.causeline.engine.owner;
 
+import static io.causeline.engine.owner.late.Debts.CALM_MICROS;
+import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.Set;
+import java.util.HashSet;
+import io.causeline.engine.owner.late.Snapshot;
+import io.causeline.engine.owner.late.Debts;
+import io.causeline.engine.owner.late.Debt;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -21,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts, follows and ends the {@link Partition}s' late passes. */
 final class LateChecking {
-  /** The first pass must have had all its records, and have kept up, for this long. */
-  private static final long CALM_MICROS = Timing.RETRY;
-
   /** The others' records are checked late without a node that has been silent for this long. */
   private static final long LONG_SILENCE_MICROS = Timing.NODE_SILENT + Timing.PROMISE;
 
@@ -45,8 +50,8 @@ final class LateChecking {
 
   private boolean isNewTurn;
 
-  /** One turn has time for only one large one. */
-  private boolean mayAddReserve;
+  /** Each turn makes at most one spare snapshot of {@link #LARGE_BYTES} or more. */
+  private boolean mayAddSpare;
 
   LateChecking(
       EngineConfig config,
@@ -68,8 +73,8 @@ final class LateChecking {
   /** Call it before each turn. */
   void keepWithinRoom(List<Partition> all) {
     isNewTurn = true;
-    mayAddReserve = true;
-    all.forEach(this::dropLostCopies);
+    mayAddSpare = true;
+    all.forEach(this::dropLostSnapshots);
     room.tidy(all);
     all.forEach(partition -> room.leaveHeap(partition.pass));
     if (!cells.isEmpty()) {
@@ -80,76 +85,90 @@ final class LateChecking {
   }
 
   private static long nextLateSlice(Partition partition) {
-    Copy copy = partition.copy;
-    if (copy == null || !copy.isDue()) {
-      return Long.MAX_VALUE;
-    }
-    return partition.latePass == null ? copy.slice : partition.latePass.nextSlice;
+    return partition.latePass == null ? partition.owesFrom() : partition.latePass.nextSlice;
   }
 
   /** As bits, the partitions whose late passes have yet to begin. */
   long followers(List<Partition> all) {
     long followers = 0;
     for (Partition each : all) {
-      followers |= each.latePass == null && each.owesLateCheck() ? 1L << each.number : 0;
+      followers |= each.latePass == null && each.debts.owesAny() ? 1L << each.number : 0;
     }
     return followers;
   }
 
-  private void dropLostCopies(Partition partition) {
-    if (partition.parked != null && partition.parked.snapshot.isLost()) {
-      partition.parked = null;
-    }
-    if (partition.copy != null && partition.copy.snapshot.isLost()) {
+  /** Rows take a snapshot's memory when they need it. */
+  void dropLostSnapshots(Partition partition) {
+    drop(partition, snapshot -> snapshot.bytes.isLost());
+  }
+
+  private void drop(Partition partition, Predicate<Snapshot> isUseless) {
+    if (partition.lateFrom != null && isUseless.test(partition.lateFrom)) {
       stop(partition);
-      partition.copy = null;
     }
+    partition.debts.drop(isUseless);
   }
 
   /** Call it before a partition's pass takes a slice. */
-  void beforeTaking(Partition partition, Delivery delivery, long present) {
+  void beforeTaking(Partition partition, Delivery delivery) {
     Outline outline = delivery.outline;
+    Debts debts = partition.debts;
     long until = Slices.lastMicro(outline.extent().lastSlice());
     for (Announcement announcement : outline.announcements()) {
       if (announcement.kind() == Announcement.Kind.MISSING_PIECES && mayStillCome(announcement)) {
         noteHole(partition, announcement.node(), until);
       }
     }
-    if (partition.owesLateCheck() && awaitsAll(partition, outline.extent().lacking())) {
+    if (debts.owesAny() && outline.extent().lacking().intStream().allMatch(debts::waitsFor)) {
       cells.keep(delivery);
     }
-    long keptFrom = present - outline.retentionMicros();
-    Copy copy = partition.copy;
-    Pass late = partition.latePass;
-    if (copy != null) {
-      long next = late == null ? copy.slice : late.nextSlice;
-      if (Slices.firstMicro(next) < keptFrom && !outlastsLog(copy, next)) {
-        stop(partition);
-        partition.copy = copy.successor(keptFrom);
-      }
+    long keptFrom = partition.pass.moment.frontier() - outline.retentionMicros();
+    while (!debts.isEmpty() && hasExpired(debts.snapshots().get(0), partition, keptFrom)) {
+      drop(partition, debts.snapshots().get(0)::equals);
     }
-    Copy parked = partition.parked;
-    if (parked != null
-        && Slices.firstMicro(parked.slice) < keptFrom
-        && !outlastsLog(parked, parked.slice)) {
-      partition.parked = parked.successor(keptFrom);
-    }
-    addReserves(partition, outline.retentionMicros());
+    addSpareSnapshot(partition, outline.retentionMicros());
     // The log must not drop the first slices before it has heard that they are needed.
     goBackBeforeRecovery(partition, keptFrom + Timing.PROMISE);
   }
 
   /** Nothing before this slice can be checked late any more, since the logs have dropped it. */
   void giveUpBefore(Partition partition, long slice) {
-    Copy copy = partition.copy;
+    for (Snapshot snapshot : List.copyOf(partition.debts.snapshots())) {
+      if (nextSliceFrom(snapshot, partition) < slice) {
+        drop(partition, snapshot::equals);
+      }
+    }
+  }
+
+  /** The first slice that a late pass from this snapshot has yet to take. */
+  private static long nextSliceFrom(Snapshot snapshot, Partition partition) {
     Pass late = partition.latePass;
-    if (copy != null && (late == null ? copy.slice : late.nextSlice) < slice) {
-      stop(partition);
-      partition.copy = copy.successor(Slices.firstMicro(slice));
+    return late != null && snapshot.equals(partition.lateFrom) ? late.nextSlice : snapshot.slice;
+  }
+
+  /** The log keeps what a debt needs beyond its age, as far as it has room. */
+  private boolean hasExpired(Snapshot snapshot, Partition partition, long keptFrom) {
+    long next = nextSliceFrom(snapshot, partition);
+    if (Slices.firstMicro(next) >= keptFrom) {
+      return false;
     }
-    if (partition.parked != null && partition.parked.slice < slice) {
-      partition.parked = partition.parked.successor(Slices.firstMicro(slice));
-    }
+    List<Debt> debts = partition.debts.basedOn(snapshot).toList();
+    // To read that time again without a node would state new gaps for time long passed.
+    boolean isOfUse =
+        debts.stream().anyMatch(debt -> debt.isOwed() && !debt.isOfNode())
+            ? debts.stream().noneMatch(debt -> debt.state() == Debt.State.WAITING)
+            : debts.stream().anyMatch(debt -> debt.isOfNode() && mayTellMore(debt, snapshot));
+    return !isOfUse
+        || !config.logKeeps.test(next)
+        || (debts.stream().noneMatch(Debt::isOwed) && !config.allLogsReach.test(next))
+        || roster.lacksNodesSince(Slices.firstMicro(next));
+  }
+
+  /** A node that is declared gone as of now, and has sent nothing, leaves its silence as it was. */
+  private boolean mayTellMore(Debt debt, Snapshot base) {
+    return !hasStatus(debt.node, NodeState.Status.GONE)
+        || roster.endedAt(debt.node) < debt.until() - LONG_SILENCE_MICROS
+        || config.heardThrough.applyAsLong(debt.node) > Slices.firstMicro(base.slice);
   }
 
   /** After a restore, each node of the backup hands in its spool, and then ends. */
@@ -170,53 +189,34 @@ final class LateChecking {
       return;
     }
     partition.nodesSalvaged = ended.size();
-    Copy early = passes.copyBeforeRecovery(partition, from);
+    Snapshot early = passes.snapshotBeforeRecovery(partition, from);
     if (early != null) {
       stop(partition);
-      early.nodes.addAll(ended);
-      early.lastLackAt = partition.pass.moment.frontier();
-      partition.copy = early.absorb(partition.copy);
+      partition.debts.snapshots().forEach(later -> early.gaps.addAll(later.gaps));
+      add(partition, early);
+      partition.debts.oweSince(early, ended, partition.pass.moment.frontier());
     }
-  }
-
-  /** The log keeps what a copy needs beyond its age, as far as it has room. */
-  private boolean outlastsLog(Copy copy, long nextSlice) {
-    // To read that time again without a node would state new gaps for time long passed.
-    boolean isOfUse =
-        copy.gaveWay
-            ? copy.awaited.isEmpty()
-            : copy.nodes.intStream().anyMatch(node -> mayTellMore(node, copy));
-    return isOfUse
-        && config.logKeeps.test(nextSlice)
-        && (copy.isDue() || config.allLogsReach.test(nextSlice))
-        && !roster.lacksNodesSince(Slices.firstMicro(nextSlice));
-  }
-
-  /** A node that is declared gone as of now, and has sent nothing, leaves its silence as it was. */
-  private boolean mayTellMore(int node, Copy copy) {
-    return !hasStatus(node, NodeState.Status.GONE)
-        || roster.endedAt(node) < copy.lastLackAt - LONG_SILENCE_MICROS
-        || config.heardThrough.applyAsLong(node) > Slices.firstMicro(copy.slice);
   }
 
   /** If a silence outgrows the log, these let at least half of the log's usual reach be checked. */
-  private void addReserves(Partition partition, long retentionMicros) {
-    if ((partition.copy == null && partition.parked == null) || partition.owesLateCheck()) {
+  private void addSpareSnapshot(Partition partition, long retentionMicros) {
+    Debts debts = partition.debts;
+    if (!debts.waitsForAny() || debts.owesAny() || !mayAddSpare) {
       return;
     }
+    long latest = debts.snapshots().get(debts.snapshots().size() - 1).slice;
     long dueAfter = Slices.of(Math.max(Timing.PROMISE, retentionMicros / 2));
-    for (Copy waiting : partition.copies()) {
-      if (mayAddReserve
-          && !waiting.awaited.isEmpty()
-          && partition.pass.nextSlice - waiting.latestSlice() >= dueAfter
-          && pacing.hasTimeToSpare()
-          && room.isAmple()) {
-        Copy fresh = passes.copyOf(partition.pass);
-        mayAddReserve = fresh != null && fresh.snapshot.length() < LARGE_BYTES;
-        if (fresh != null) {
-          waiting.addReserve(fresh);
-        }
-      }
+    if (partition.pass.nextSlice - latest >= dueAfter && pacing.hasTimeToSpare() && room.isAmple()) {
+      Snapshot spare = passes.snapshotOf(partition.pass);
+      mayAddSpare = spare != null && spare.bytes.length() < LARGE_BYTES;
+      add(partition, spare);
+    }
+  }
+
+  /** Null stands for a snapshot that there was no room for. */
+  private void add(Partition partition, @Nullable Snapshot snapshot) {
+    if (snapshot != null) {
+      partition.debts.add(snapshot, config.partitionBytesMax);
     }
   }
 
@@ -231,138 +231,82 @@ final class LateChecking {
   }
 
   private void noteHole(Partition partition, int node, long until) {
-    if (awaits(partition.copy, node) || awaits(partition.parked, node)) {
-      return;
-    }
-
-    Copy copy = partition.copy;
-    if (copy == null || !copy.nodes.contains(node)) {
-      copy = lack(partition, until);
-    }
     NodeState state = roster.get(node);
-    if (copy != null && state != null) {
-      copy.lastLackAt = until;
-      copy.lastHoleAt = until;
-      copy.nodes.add(node);
-      Copy.Hole known = copy.holes.get(node);
-      long first = known == null ? partition.pass.nextSlice : known.firstSlice();
-      copy.holes.put(node, new Copy.Hole(first, until));
-      if (state.status() == NodeState.Status.SILENT) {
-        copy.silent.add(node);
-        if (until - state.since() > LONG_SILENCE_MICROS) {
-          copy.awaited.add(node);
-        }
+    if (state != null && !partition.debts.waitsFor(node)) {
+      boolean isSilent = state.status() == NodeState.Status.SILENT;
+      boolean isLong = isSilent && until - state.since() > LONG_SILENCE_MICROS;
+      prepareForDebt(partition);
+      partition.debts.lacks(node, partition.pass.nextSlice, until, isSilent, isLong);
+    }
+  }
+
+  private void prepareForDebt(Partition partition) {
+    List<Snapshot> known = partition.debts.snapshots();
+    if (partition.debts.needsSnapshot()
+        && (known.isEmpty() || known.get(known.size() - 1).slice < partition.pass.nextSlice)) {
+      add(partition, passes.snapshotOf(partition.pass));
+    }
+  }
+
+  /** Call it before each turn. What is then given up for want of time is finished late. */
+  void beforeGivingWay(List<Partition> all, Jobs jobs) {
+    List<Partition> giving =
+        pacing.mayGiveWay() ? all : all.stream().filter(each -> each.pass.isHeldUp()).toList();
+    snapshotTogether(giving, jobs);
+    for (Partition partition : giving) {
+      long frontier = partition.pass.moment.frontier();
+      prepareForDebt(partition);
+      partition.debts.fear(partition.pass.nextSlice, frontier);
+      if (partition.pass.isHeldUp()) {
+        partition.debts.gaveUpSearch(frontier, /* due= */ true);
       }
     }
   }
 
-  private static boolean awaitsAll(Partition partition, IntList nodes) {
-    return nodes
-        .intStream()
-        .allMatch(node -> awaits(partition.copy, node) || awaits(partition.parked, node));
-  }
-
-  private static boolean awaits(@Nullable Copy copy, int node) {
-    return copy != null && copy.awaited.contains(node);
-  }
-
-
-  /** Call it before each turn. What is then given up for want of time is finished late. */
-  void beforeGivingWay(List<Partition> all, Jobs jobs) {
-    copyTogether(
-        pacing.mayGiveWay() ? all : all.stream().filter(each -> each.pass.isHeldUp()).toList(),
-        jobs);
-    all.forEach(this::beforeGivingWay);
-  }
-
-  /** Large copies that were made one after the other would stop the checking for seconds. */
-  private void copyTogether(List<Partition> partitions, Jobs jobs) {
+  /** Large snapshots that were made one after the other would stop the checking for seconds. */
+  private void snapshotTogether(List<Partition> partitions, Jobs jobs) {
     List<Partition> large = new ArrayList<>(0);
     long bytes = 0;
     for (Partition each : partitions) {
       long own = each.pass.rows.arena().bytesHeld();
-      if (each.copy == null && own >= LARGE_BYTES && room.fitsHeap(bytes + own)) {
+      if (each.debts.needsSnapshot() && own >= LARGE_BYTES && room.fitsHeap(bytes + own)) {
         large.add(each);
         bytes += own;
       }
     }
     List<Pages> written = jobs.map(large, each -> passes.bytesOf(each.pass));
     for (int at = 0; at < large.size(); at++) {
-      large.get(at).copy = passes.copyOf(large.get(at).pass, written.get(at));
-    }
-  }
-
-  private void beforeGivingWay(Partition partition) {
-    Copy copy = partition.copy;
-    long frontier = partition.pass.moment.frontier();
-    if (partition.pass.isHeldUp()) {
-      copy = lack(partition, frontier);
-      if (copy != null) {
-        copy.gaveWay = true;
-      }
-    } else if (pacing.mayGiveWay()
-        && (copy == null || (!copy.isDue() && !copy.awaited.isEmpty()))) {
-      lack(partition, frontier);
+      add(large.get(at), passes.snapshotOf(large.get(at).pass, written.get(at)));
     }
   }
 
   /** Returns a slice that names the late pass which will check these triggers again, or 0. */
   long noteUnchecked(Partition partition, Pass pass, List<Unchecked> triggers) {
-    Copy copy = pass.scope.isLate ? null : partition.copy;
+    Debts debts = partition.debts;
     for (Unchecked trigger : triggers) {
-      if (copy != null && (trigger.doubt() == Doubt.COSTLY || trigger.doubt() == Doubt.FLOOD)) {
-        copy.gaveWay |= pacing.mayGiveWay();
-        copy.lastLackAt = Math.max(copy.lastLackAt, pass.moment.frontier());
+      if (!pass.scope.isLate
+          && (trigger.doubt() == Doubt.COSTLY || trigger.doubt() == Doubt.FLOOD)) {
+        debts.gaveUpSearch(pass.moment.frontier(), pacing.mayGiveWay());
       }
       pass.scope.output.left.add(trigger.rule(), trigger.clock(), trigger.clock(), 1);
       partition.latePassLeftSome |= pass.scope.isLate;
     }
-    if (copy == null) {
+    if (pass.scope.isLate || debts.isEmpty()) {
       return 0;
     }
-    // An earlier owner may have had the same copy, and have called its own gaps checked.
-    return copy.isDue() ? Math.max(copy.slice, Slices.of(partition.adoptedAt)) : copy.slice;
+    long from = Objects.requireNonNullElse(debts.start(), debts.snapshots().get(0)).slice;
+    // An earlier owner may have had the same snapshot, and have called its own gaps checked.
+    return debts.owesAny() ? Math.max(from, Slices.of(partition.adoptedAt)) : from;
   }
 
-  /** Returns null if there is no copy, and no room for one. */
-  private @Nullable Copy lack(Partition partition, long until) {
-    Copy copy = partition.copy;
-    // From a copy that only waits, a late pass would have to go through all of that silence again.
-    boolean wanted =
-        copy == null
-            || (!copy.isDue() && !copy.awaited.isEmpty() && copy.slice < partition.pass.nextSlice);
-    Copy fresh = wanted ? passes.copyOf(partition.pass) : null;
-    if (fresh != null) {
-      if (copy != null) {
-        partition.parked = partition.parked == null ? copy.moved() : partition.parked.absorb(copy);
-      }
-      copy = fresh;
-      partition.copy = copy;
-    }
-    if (copy != null) {
-      copy.lastLackAt = until;
-    }
-    return copy;
-  }
-
-  /** Makes a late pass due for each awaited node that has returned or ended. */
+  /** Makes a late pass due for each node that was waited for, and has returned or ended. */
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
-  private void followAwaited(Partition partition) {
-    if (partition.rosterFollowed == roster.all()) {
-      return;
-    }
-    partition.rosterFollowed = roster.all();
-    IntPredicate isOver = node -> !hasStatus(node, NodeState.Status.SILENT);
-    Copy parked = partition.parked;
-    if (parked != null && parked.awaited.intStream().anyMatch(isOver)) {
-      partition.copy = parked.absorb(partition.copy).moved();
-      partition.parked = null;
-    }
-    Copy copy = partition.copy;
-    if (copy != null && copy.awaited.removeIf(isOver)) {
-      stop(partition);
-      copy.lastHoleAt = Math.max(copy.lastHoleAt, partition.pass.moment.frontier());
-      copy.lastLackAt = Math.max(copy.lastLackAt, copy.lastHoleAt);
+  private void followRoster(Partition partition, long frontier) {
+    if (partition.rosterFollowed != roster.all()) {
+      partition.rosterFollowed = roster.all();
+      if (partition.debts.endWaiting(node -> !hasStatus(node, NodeState.Status.SILENT), frontier)) {
+        stop(partition);
+      }
     }
   }
 
@@ -378,6 +322,8 @@ final class LateChecking {
     if (partition.latePass != null) {
       passes.close(partition.latePass);
       partition.latePass = null;
+      partition.lateFrom = null;
+      partition.debts.latePassStops();
     }
   }
 
@@ -385,97 +331,84 @@ final class LateChecking {
   void review(Partition partition, List<Partition> all, long present) {
     restoredBytes = isNewTurn && pacing.hasTimeToSpare() ? 0 : restoredBytes;
     isNewTurn = false;
-    dropLostCopies(partition);
-    followAwaited(partition);
-    Copy copy = partition.copy;
-    Pass late = partition.latePass;
+    Debts debts = partition.debts;
     long frontier = partition.pass.moment.frontier();
-    partition.pass.scope.silenceIsCheckedLate =
-        node ->
-            copy != null && copy.silent.contains(node) && hasStatus(node, NodeState.Status.LIVE);
-    boolean returned = copy != null && hasJustReturned(copy, frontier);
-    partition.pass.silenceEndedAt = copy != null && returned ? copy.lastHoleAt : 0;
-    partition.pass.isBehind = returned && present - partition.pass.judgedThrough() > CALM_MICROS;
-    if (copy == null) {
-      return;
-    }
-    long stopsAt = closeHoles(copy, frontier);
-    if (late != null && late.rows.arena().memory().isNearlyOut()) {
-      stop(partition);
-      return;
-    } else if (late != null) {
-      late.stopsAt = stopsAt;
-      // A late pass with keys that still wait for old answers would hold the present up.
-      if (late.nextSlice >= partition.pass.nextSlice
-          && partition.pass.hasSwept()
-          && late.judgedThrough() >= partition.pass.judgedOrFlaggedThrough() - CALM_MICROS) {
-        replace(partition, copy, late);
-      } else if (late.nextSlice >= stopsAt) {
-        keepProgress(partition, copy, late);
-      }
-    } else if (!copy.isDue()) {
-      if (copy.awaited.isEmpty()
-          && !pacing.mayGiveWay()
-          && frontier > copy.lastLackAt + Timing.PROMISE) {
-        // No clause has given way after all.
-        partition.copy = null;
-      }
-    } else if ((copy.aHoleHasClosed || frontier - copy.lastLackAt >= CALM_MICROS)
-        && copy.slice < stopsAt
-        && pacing.hasTimeToSpare()
-        && restoredBytes < LARGE_BYTES) {
-      Chunks memory = room.memoryToStart(partition, copy, all);
-      if (memory != null) {
-        start(partition, copy, memory).stopsAt = stopsAt;
-      }
+    dropLostSnapshots(partition);
+    followRoster(partition, frontier);
+    debts.review(frontier, pacing.mayGiveWay());
+    tellFirstPass(partition, present);
+    Pass late = partition.latePass;
+    if (late != null) {
+      follow(partition, late, Objects.requireNonNull(partition.lateFrom));
+    } else if (pacing.hasTimeToSpare()
+        && restoredBytes < LARGE_BYTES
+        && debts.isWorthALatePass(frontier)) {
+      start(partition, Objects.requireNonNull(debts.start()), all);
     }
   }
 
-  private Pass start(Partition partition, Copy copy, Chunks memory) {
-    Pass late = passes.restoreLate(partition, copy, memory);
-    restoredBytes += copy.snapshot.length();
+  /** The first pass spares itself work on what a late pass is about to judge again. */
+  private void tellFirstPass(Partition partition, long present) {
+    Pass pass = partition.pass;
+    Set<Integer> back = new HashSet<>(0);
+    boolean anyIsSilent = false;
+    long lackedUntil = 0;
+    for (Debt debt : partition.debts.owed().filter(Debt::isOfNode).toList()) {
+      lackedUntil = Math.max(lackedUntil, debt.until());
+      anyIsSilent |= debt.wasSilent() && hasStatus(debt.node, NodeState.Status.SILENT);
+      if (debt.wasSilent() && hasStatus(debt.node, NodeState.Status.LIVE)) {
+        back.add(debt.node);
+      }
+    }
+    boolean hasJustReturned =
+        config.timeIsReal
+            && pass.moment.frontier() < lackedUntil + Timing.NODE_SILENT
+            && !back.isEmpty()
+            && !anyIsSilent;
+    pass.scope.silenceIsCheckedLate = back::contains;
+    pass.silenceEndedAt = hasJustReturned ? lackedUntil : 0;
+    pass.isBehind = hasJustReturned && present - pass.judgedThrough() > CALM_MICROS;
+  }
+
+  private void start(Partition partition, Snapshot from, List<Partition> all) {
+    Chunks memory = room.memoryToStart(partition, from, all);
+    if (memory == null) {
+      return;
+    }
+    Pass late = passes.restoreLate(partition, from, memory);
+    restoredBytes += from.bytes.length();
     late.scope.isLate = true;
     late.rows.arena().takesOnlySpareMemory = true;
-    copy.aHoleHasClosed = false;
+    late.stopsAt = partition.debts.stopsAt();
     partition.latePassLeftSome = false;
     partition.latePass = late;
-    return late;
+    partition.lateFrom = from;
+    partition.debts.latePassBegins();
   }
 
-  /** Returns the first slice whose missing records may still be on their way. */
-  private static long closeHoles(Copy copy, long frontier) {
-    copy.aHoleHasClosed |=
-        copy.holes.values().removeIf(hole -> frontier - hole.until() >= CALM_MICROS);
-    return copy.holes.values().stream()
-        .mapToLong(Copy.Hole::firstSlice)
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
-  /** A late pass that must wait becomes the copy, so that no takeover has its work done again. */
-  private void keepProgress(Partition partition, Copy copy, Pass late) {
-    if (copy.slice < late.nextSlice
-        && copy.awaited.isEmpty()
-        // Nobody has noted the holes in time that was put aside, so it may have gone through one.
-        && !late.scope.coverage.lacksRecords(
-            Slices.firstMicro(copy.slice),
-            Slices.firstMicro(late.nextSlice) - 1,
-            loss -> copy.holes.containsKey(loss.node()))
-        && late.waitingKeys() == 0
-        && !partition.latePassLeftSome) {
-      Copy further = passes.copyOf(late);
-      partition.copy = further == null ? copy : further.absorb(copy);
+  private void follow(Partition partition, Pass late, Snapshot from) {
+    late.stopsAt = partition.debts.stopsAt();
+    if (late.rows.arena().memory().isNearlyOut()) {
+      stop(partition);
+    } else if (late.nextSlice >= partition.pass.nextSlice
+        && partition.pass.hasSwept()
+        // A late pass with keys that still wait for old answers would hold the present up.
+        && late.judgedThrough() >= partition.pass.judgedOrFlaggedThrough() - CALM_MICROS) {
+      replace(partition, from, late);
+    } else if (late.nextSlice >= late.stopsAt) {
+      keepProgress(partition, from, late);
     }
   }
 
-  private boolean hasJustReturned(Copy copy, long frontier) {
-    return config.timeIsReal
-        && frontier < copy.lastHoleAt + Timing.NODE_SILENT
-        && copy.silent.intStream().anyMatch(node -> hasStatus(node, NodeState.Status.LIVE))
-        && copy.silent
-            .intStream()
-            .noneMatch(
-                node -> hasStatus(node, NodeState.Status.SILENT) && !copy.awaited.contains(node));
+  /** A late pass that must wait becomes a snapshot, so that no takeover has its work done again. */
+  private void keepProgress(Partition partition, Snapshot from, Pass late) {
+    if (from.slice < late.nextSlice && late.waitingKeys() == 0 && !partition.latePassLeftSome) {
+      Snapshot further = passes.snapshotOf(late);
+      if (further != null) {
+        partition.debts.latePassReached(from, further, config.partitionBytesMax);
+        partition.lateFrom = further;
+      }
+    }
   }
 
   private boolean hasStatus(int node, NodeState.Status status) {
@@ -484,7 +417,7 @@ final class LateChecking {
   }
 
   /** The late pass's counts take the place of the first one's. */
-  private void replace(Partition partition, Copy copy, Pass late) {
+  private void replace(Partition partition, Snapshot from, Pass late) {
     partition.statements.oweAll();
     late.scope.output.counts.takeEndedClausesFrom(partition.pass.scope.output.counts, plan);
     passes.close(partition.pass);
@@ -494,11 +427,8 @@ final class LateChecking {
     late.rows.arena().takesOnlySpareMemory = false;
     partition.pass = late;
     partition.latePass = null;
-    partition.checkedGaps.add(copy.gaps.closed(), partition.covered);
-    partition.copies().forEach(each -> each.dropReservesAfter(copy.slice));
-    copy.gaveWay = false;
-    copy.nodes.retainAll(copy.awaited);
-    copy.silent.retainAll(copy.awaited);
-    partition.copy = copy.awaited.isEmpty() ? null : copy;
+    partition.lateFrom = null;
+    partition.checkedGaps.add(from.gaps.closed(), partition.covered);
+    partition.debts.latePassTookOver(from);
   }
 }

@@ -67,7 +67,7 @@ final class LateProof {
       return true;
     } else if (!isOfWholeNodes
         && node.status() == NodeState.Status.SILENT
-        && partition.copies().stream().anyMatch(copy -> copy.awaited.contains(node.id()))) {
+        && partition.debts.waitsFor(node.id())) {
       // A silence that is stated late leaves its earlier part to a skip's gap, or the leader's.
       return gap.nodes() == null
           && gap.keys() == null
@@ -82,8 +82,8 @@ final class LateProof {
   private long silenceStatedFrom(NodeState node, Partition partition) {
     String id = GapBook.idOfSilence(node);
     long from =
-        partition.copies().stream()
-            .mapToLong(copy -> copy.gaps.startOf(id))
+        partition.debts.snapshots().stream()
+            .mapToLong(snapshot -> snapshot.gaps.startOf(id))
             .reduce(gaps.startOfOpen(id), Math::min);
     long start = node.since() + 1;
     // The loss was widened by the clocks' error, which may have grown since the gap was stated.

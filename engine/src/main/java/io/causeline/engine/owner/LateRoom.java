@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
@@ -56,13 +57,13 @@ final class LateRoom {
         <= config.sliceBytes / 2;
   }
 
-  /** Frees what no partition's copy holds any more. */
+  /** Frees what no partition holds any more. */
   void tidy(List<Partition> all) {
     if (!snapshots.isEmpty()) {
       Set<KeptBytes> held =
           all.stream()
-              .flatMap(partition -> partition.copies().stream())
-              .flatMap(Copy::snapshots)
+              .flatMap(partition -> partition.debts.snapshots().stream())
+              .map(snapshot -> snapshot.bytes)
               .collect(Collectors.toSet());
       snapshots.stream().filter(one -> !held.contains(one)).forEach(KeptBytes::drop);
       snapshots.removeIf(KeptBytes::isLost);
@@ -73,14 +74,14 @@ final class LateRoom {
    * Where a late pass can have its rows, or null if it must wait. One may always run. More do while
    * there is room, since the slices may have to be linked again for those that wait.
    */
-  @Nullable Chunks memoryToStart(Partition partition, Copy copy, List<Partition> all) {
+  @Nullable Chunks memoryToStart(Partition partition, Snapshot from, List<Partition> all) {
     List<Pass> first = firstPasses(all);
     List<Pass> late = latePasses(all);
     double keys = HeapUse.inAll(first) + HeapUse.inAll(late);
     if (!late.isEmpty() && keys + HeapUse.inAll(List.of(partition.pass)) > config.keysMax * 0.875) {
       return null;
     }
-    long needed = (long) copy.snapshot.length() * RESTORED_PER_PACKED_BYTE;
+    long needed = (long) from.bytes.length() * RESTORED_PER_PACKED_BYTE;
     if (memory.canSpare(needed)) {
       return memory;
     }

@@ -1,5 +1,9 @@
 package io.causeline.engine.owner;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.Set;
+import io.causeline.engine.owner.late.Debt;
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.Situation;
@@ -24,24 +28,24 @@ final class LostLatePass {
   /** Call it for a partition that was adopted just now. */
   static void cover(Partition partition, Situation situation, GapBook gaps, LateProof proof) {
     int number = partition.number;
-    for (Copy copy : partition.copies()) {
-      List<Loss> holes = endedHoles(copy, partition, situation);
-      if (!copy.isDue() && holes.isEmpty()) {
+    for (Snapshot base : partition.debts.snapshots()) {
+      List<Loss> holes = endedHoles(base, partition, situation);
+      if (partition.debts.basedOn(base).noneMatch(Debt::isOwed) && holes.isEmpty()) {
         continue;
       }
       holes.forEach(hole -> gaps.addAnew(hole, number, situation));
-      copy.gaps.closed().stream()
+      base.gaps.closed().stream()
           .filter(LostLatePass::mayHaveBeenChecked)
           .filter(gap -> proof.leftUnder(gap, partition).orElse(1) > 0)
           .forEach(gap -> gaps.addAnew(gap, number, situation));
-      if (copy.gaps.isFull()) {
+      if (base.gaps.isFull()) {
         var all = new Unjudged(0, partition.restoredThrough, List.of(), LossCause.SKIPPED);
         gaps.add(all, number, partition.covered, situation.openSince());
       }
     }
   }
 
-  /** Whole silences are left to {@link #endedHoles}, since a copy may not know their gaps. */
+  /** Whole silences are left to {@link #endedHoles}, since a snapshot may not know their gaps. */
   private static boolean mayHaveBeenChecked(Gap gap) {
     return gap.keys() != null
         || gap.keyRanges() != null
@@ -49,12 +53,13 @@ final class LostLatePass {
   }
 
   /** The gap of a silence that the ledger has as open has never been called checked. */
-  private static List<Loss> endedHoles(Copy copy, Partition partition, Situation situation) {
+  private static List<Loss> endedHoles(Snapshot base, Partition partition, Situation situation) {
     Map<Integer, Long> open = GapBook.silencesAmong(situation.openLosses());
+    Set<Integer> nodes = partition.debts.basedOn(base).map(debt -> debt.node).collect(toSet());
     Coverage coverage = partition.pass.scope.coverage;
     return coverage
-        .lossesOfRecords(Slices.firstMicro(copy.slice), partition.restoredThrough)
-        .filter(hole -> copy.nodes.contains(hole.node()))
+        .lossesOfRecords(Slices.firstMicro(base.slice), partition.restoredThrough)
+        .filter(hole -> nodes.contains(hole.node()))
         .filter(
             hole ->
                 open.getOrDefault(hole.node(), Long.MAX_VALUE) - hole.from() >= Timing.NODE_SILENT)

@@ -16,7 +16,7 @@ import io.causeline.wire.WireException;
  * Rewrites a checkpoint of releases 0.2.0 to 0.5.0 as release 0.6.0 would write it, so that an
  * upgrade keeps open matches and the events that clauses look back to.
  *
- * <p>A {@link Copy} is left out, so a gap that still awaited late checking stays unchecked.
+ * <p>What was owed to late checking is left out, so its gaps stay unchecked.
  */
 final class OldCheckpoints {
   private static final int OF_0_2_0 = 5;
@@ -66,8 +66,7 @@ final class OldCheckpoints {
     writeWords(out.varint(latest), isOldest ? new long[0] : Messages.words(in)); // Shown suspects.
     new HeldBack().write(out);
     new KeptSuspects().write(out);
-    Copy.write(null, true, out);
-    Copy.write(null, true, out);
+    out.int8(0).int8(0); // No snapshots for late checking.
     return out.varint(0).toPages(); // The gaps' position.
   }
 

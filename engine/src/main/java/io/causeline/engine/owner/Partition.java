@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.owner.late.Snapshot;
+import io.causeline.engine.owner.late.Debts;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EndedRule;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One range of keys on its owner: the pass that keeps up with the present, and what has been said
- * of it. When that pass has to go without some records, the partition keeps a copy of it from
- * before. If the records come, or time is to spare again, a second pass starts from the copy,
+ * of it. When that pass has to go without some records, the partition keeps a snapshot of it from
+ * before. If the records come, or time is to spare again, a second pass starts from the snapshot,
  * reports what the first could not, and takes its place when it has caught up.
  */
 final class Partition {
@@ -27,7 +29,11 @@ final class Partition {
   final Lateness lateness = new Lateness();
   final Statements statements = new Statements();
   Pass pass;
+  final Debts debts = new Debts();
   @Nullable Pass latePass;
+
+  /** The snapshot from which the late pass would start again if it were stopped. */
+  @Nullable Snapshot lateFrom;
 
   /** Whether the present late pass has left any trigger unchecked. */
   boolean latePassLeftSome;
@@ -42,15 +48,11 @@ final class Partition {
 
   long adoptedAt;
 
-  @Nullable Copy copy;
-
-  /** An older copy, which only waits for nodes that have long been silent. */
-  @Nullable Copy parked;
 
   /** How many nodes had handed in their spools when it last went back to before a recovery. */
   int nodesSalvaged;
 
-  /** The roster against which the copies' awaited nodes were last held. */
+  /** The roster against which the nodes that it waits for were last held. */
   List<NodeState> rosterFollowed = List.of();
 
   /** Violations that were settled by this time have a report or a gap. */
@@ -75,20 +77,20 @@ final class Partition {
     restoredThrough = Slices.firstMicro(pass.nextSlice);
   }
 
-  /** The oldest first. */
-  List<Copy> copies() {
-    return parked == null && copy == null
-        ? List.of()
-        : Stream.of(parked, copy).filter(Objects::nonNull).toList();
+  /** The slice at which the late pass for what it owes starts, or {@link Long#MAX_VALUE}. */
+  long owesFrom() {
+    Snapshot start = debts.owesAny() ? debts.start() : null;
+    return start == null ? Long.MAX_VALUE : start.slice;
   }
 
-  boolean owesLateCheck() {
-    return copy != null && copy.isDue();
+  /** The same if all the silent nodes return. */
+  long mayOweFrom() {
+    return debts.isEmpty() ? Long.MAX_VALUE : debts.snapshots().get(0).slice;
   }
 
-  /** Whether it owes one, or has yet to say that one is done. */
+  /** Whether it owes a late pass, or has yet to say that one is done. */
   boolean isCheckingLate() {
-    return owesLateCheck() || !checkedGaps.isEmpty();
+    return debts.owesAny() || !checkedGaps.isEmpty();
   }
 
   /** When it could first have been judged beyond a time. */
@@ -140,9 +142,9 @@ final class Partition {
    * disks may since have lost what decided them.
    */
   boolean lackedOnlyInReplay(int node) {
-    return copy != null
-        && Slices.firstMicro(copy.slice) >= restoredThrough
-        && !copy.silent.contains(node);
+    return lateFrom != null
+        && Slices.firstMicro(lateFrom.slice) >= restoredThrough
+        && debts.all().noneMatch(debt -> debt.node == node && debt.wasSilent());
   }
 
   /** For a trigger that is settled: whether the first pass surely had it, and left no doubt. */

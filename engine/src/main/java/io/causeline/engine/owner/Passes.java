@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.JudgedPartition;
@@ -60,10 +61,10 @@ final class Passes {
   }
 
   /**
-   * A copy with no state, at a slice before the recovery. Its pass calls no gap of the lost time
+   * A snapshot with no state, at a slice before the recovery. Its pass calls no gap of the lost time
    * checked, since no roster has all the nodes that ran then.
    */
-  @Nullable Copy copyBeforeRecovery(Partition partition, long slice) {
+  @Nullable Snapshot snapshotBeforeRecovery(Partition partition, long slice) {
     Pass pass =
         make(
             chunks,
@@ -75,9 +76,9 @@ final class Passes {
     pass.scope.output.counts.beginAfter(partition.pass.scope.output.counts.begunAfter());
     pass.scope.output.left.beginAfter(config.lostThrough);
     lackAllBefore(slice, pass);
-    Copy copy = copyOf(pass);
+    Snapshot snapshot = snapshotOf(pass);
     close(pass);
-    return copy;
+    return snapshot;
   }
 
   private static void lackAllBefore(long slice, Pass pass) {
@@ -89,18 +90,19 @@ final class Passes {
   /** Throws {@link WireException} if the checkpoints cannot be read. */
   Partition restore(
       List<Pages> checkpoints, int number, long checkedThrough, BiConsumer<String, Long> removed) {
-    List<ByteReader> readers =
-        checkpoints.stream()
-            .map(it -> new ByteReader(OldCheckpoints.convert(it, checkedThrough)))
-            .toList();
+    List<Pages> converted =
+        checkpoints.stream().map(it -> OldCheckpoints.convert(it, checkedThrough)).toList();
+    List<ByteReader> readers = converted.stream().map(ByteReader::new).toList();
     Pass pass = read(chunks, readers, number, new ShownSuspects(), removed);
     Partition partition = new Partition(pass, checkedThrough);
     try {
-      for (ByteReader in : readers) {
-        partition.copy = Copy.read(partition.copy, in, room::keep);
-        partition.parked = Copy.read(partition.parked, in, room::keep);
-        partition.gapPosition = in.varint();
+      ByteReader last = readers.get(readers.size() - 1);
+      if (Snapshots.hasDebts(converted.get(0))) {
+        readers.forEach(in -> partition.debts.read(in, room::keep));
+      } else if (last.int8() != 0 || last.int8() != 0) {
+        throw new WireException("an earlier release was still checking this partition late");
       }
+      partition.gapPosition = last.varint();
     } catch (WireException unreadable) {
       close(pass);
       throw unreadable;
@@ -108,8 +110,8 @@ final class Passes {
     return partition;
   }
 
-  Pass restoreLate(Partition partition, Copy copy, Chunks memory) {
-    List<ByteReader> readers = List.of(new ByteReader(copy.snapshot.read()));
+  Pass restoreLate(Partition partition, Snapshot from, Chunks memory) {
+    List<ByteReader> readers = List.of(new ByteReader(from.bytes.read()));
     return read(memory, readers, partition.number, partition.suspects, (rule, clock) -> {});
   }
 
@@ -136,8 +138,8 @@ final class Passes {
   }
 
   /** Null if there is no room for it. */
-  @Nullable Copy copyOf(Pass pass) {
-    return room.mayKeep(pass.rows.arena().bytesHeld()) ? copyOf(pass, bytesOf(pass)) : null;
+  @Nullable Snapshot snapshotOf(Pass pass) {
+    return room.mayKeep(pass.rows.arena().bytesHeld()) ? snapshotOf(pass, bytesOf(pass)) : null;
   }
 
   /** Threads may do this for different passes at once. */
@@ -145,9 +147,9 @@ final class Passes {
     return snapshots.write(pass, true, false, (rows, plan) -> {}).toPages();
   }
 
-  @Nullable Copy copyOf(Pass pass, Pages bytes) {
-    KeptBytes snapshot = room.keep(bytes);
-    return snapshot.isLost() ? null : new Copy(snapshot, pass.nextSlice);
+  @Nullable Snapshot snapshotOf(Pass pass, Pages bytes) {
+    KeptBytes kept = room.keep(bytes);
+    return kept.isLost() ? null : new Snapshot(kept, pass.nextSlice);
   }
 
   Checkpoint checkpoint(Partition partition, boolean whole) {
@@ -157,8 +159,7 @@ final class Passes {
     ByteWriter out =
         snapshots.write(
             pass, all, true, (rows, plan) -> partition.census.note(rows, plan, through));
-    Copy.write(partition.copy, all, out);
-    Copy.write(partition.parked, all, out);
+    partition.debts.write(out, all);
     out.varint(partition.gapPosition);
     return new Checkpoint(partition.number, all, pass.nextSlice, through, out.toPages());
   }

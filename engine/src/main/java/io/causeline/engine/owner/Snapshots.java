@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.wire.Pages;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordTypes;
@@ -22,7 +23,9 @@ import java.util.function.BiConsumer;
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
   /** Each earlier format must still be read, here or by {@link OldCheckpoints}. */
-  static final int FORMAT_VERSION = 16;
+  static final int FORMAT_VERSION = 17;
+
+  private static final int FORMAT_WITHOUT_DEBTS = 16;
 
   private static final int FORMAT_WITHOUT_STANDSTILLS = 15;
 
@@ -136,6 +139,10 @@ final class Snapshots {
     }
     pass.restorePosition(last.afterHole);
     return pass;
+  }
+
+  static boolean hasDebts(Pages checkpoint) {
+    return new ByteReader(checkpoint).count() > FORMAT_WITHOUT_DEBTS;
   }
 
   private void countLost(Pass pass, long use) {

@@ -43,7 +43,7 @@ final class Statements {
     }
     if (stated.isEmpty()) {
       counts.follow(plan, situation.counts().keySet());
-      if (partition.copies().isEmpty()) {
+      if (partition.debts.isEmpty()) {
         counts.forgetEndedClauses(plan);
       }
     }

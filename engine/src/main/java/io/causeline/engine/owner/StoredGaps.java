@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.owner.late.LackGaps;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
@@ -87,7 +88,7 @@ public final class StoredGaps {
     } else if (gap.cause() == Cause.NODE_SILENT) {
       return proof.leftUnder(gap, partition);
     } else if (!PASSING.contains(gap.cause())
-        || partition.copies().stream().anyMatch(copy -> !copy.awaited.isEmpty())) {
+        || partition.debts.waitsForAny()) {
       // The second look at these triggers comes only with the silent node's records.
       return OptionalLong.empty();
     }

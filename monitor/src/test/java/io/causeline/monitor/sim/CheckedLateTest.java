@@ -60,9 +60,8 @@ class CheckedLateTest {
     assertLastPartIsChecked(false);
   }
 
-  /** The open find admitted-33-moved. */
+  /** admitted-33-moved. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void thatLastPartIsAlsoCheckedAfterARestart() {
     assertLastPartIsChecked(true);
   }

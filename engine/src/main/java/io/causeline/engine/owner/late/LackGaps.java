@@ -1,4 +1,4 @@
-package io.causeline.engine.owner;
+package io.causeline.engine.owner.late;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.causeline.engine.gap.GapBook;
@@ -20,46 +20,46 @@ import java.util.Set;
  * The gaps for what one partition has left to late checking. Once that is done, each gap is stated
  * again and says so.
  */
-final class LackGaps {
+public final class LackGaps {
   /** Further gaps never say that they were checked. */
-  static final int KEPT_MAX = 2_048;
+  public static final int KEPT_MAX = 2_048;
 
   private final Map<String, Gap> byId = new LinkedHashMap<>();
   private final Set<String> unsaved = new HashSet<>();
 
   /** Takes a gap that the monitor states. */
-  void note(Gap gap, GapBook.Stated stated, int partition) {
+  public void note(Gap gap, GapBook.Stated stated, int partition) {
     if (stated.awaitsLateCheck(gap, partition)) {
       keep(gap);
     }
   }
 
-  void addAll(LackGaps later) {
+  public void addAll(LackGaps later) {
     later.byId.values().forEach(this::keep);
   }
 
   /** The gap without its keys and suspects, which the ledger has. */
-  static Gap bare(Gap gap) {
+  public static Gap bare(Gap gap) {
     return (gap.keys() == null ? gap : gap.withKeys(List.of())).withSuspects(List.of());
   }
 
-  void keep(Gap gap) {
+  public void keep(Gap gap) {
     if (byId.size() < KEPT_MAX || byId.containsKey(gap.id())) {
       byId.merge(gap.id(), bare(gap), Gap::mergedWith);
       unsaved.add(gap.id());
     }
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return byId.size() >= KEPT_MAX;
   }
 
-  List<Gap> closed() {
+  public List<Gap> closed() {
     return byId.values().stream().filter(gap -> gap.to() != null).toList();
   }
 
   /** {@code Long.MAX_VALUE} if it has no such gap. */
-  long startOf(String id) {
+  public long startOf(String id) {
     Gap gap = byId.get(id);
     return gap == null ? Long.MAX_VALUE : Times.micros(gap.from());
   }
