@@ -62,7 +62,6 @@ public final class Exchange {
   private final WholeCopies wholeCopies;
   private final Resignation resignation;
   private final WallClocks wallClocks;
-  private final DiskProbe diskProbe;
   private long ticks;
   private long starvedAt;
   private long touchWasAtRiskAt;
@@ -91,7 +90,6 @@ public final class Exchange {
     wholeCopies = new WholeCopies(around.ledger());
     around.ledger().askBeforeOneLeaves(stages.old::canSpare);
     wallClocks = new WallClocks(around.ledger());
-    diskProbe = new DiskProbe(machine::syncDisk);
     resignation = new Resignation(around.ledger(), machine.monotonic());
   }
 
@@ -165,8 +163,6 @@ public final class Exchange {
     }
     keepTime(view, leads);
     stages.rulebook.follow(view);
-    diskProbe.tick(
-        clock.known() && !Surroundings.isIdle(view) ? clock.now() - view.rosterTime() : 0);
     standing = stand(view);
     Map<String, MonitorState> live = new HashMap<>(Map.of(peers.self(), standing));
     peers.live().forEach(peer -> live.put(peer.name(), peer.standing()));
@@ -244,7 +240,6 @@ public final class Exchange {
         storing,
         able,
         stages.keeper.diskFails(),
-        diskProbe.stalls(),
         stages.hasItsShare(),
         stages.loadPercent(),
         peers.longUnheard(),
@@ -259,7 +254,7 @@ public final class Exchange {
       silence.couldNotListen(monotonic);
     }
     if (!peers.justPaused()) {
-      staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), isStarved(), monotonic);
+      staffing.tick(around.ledger(), live, stages.marks, leads && peers.inTouchFor(0), isStarved(), monotonic);
     }
     compareWallClocks(leads);
     if (leads) {

@@ -47,9 +47,6 @@ public interface Machine {
 
   WarningStore warningStore();
 
-  /** Begins a small write, which ends, well or not, when the disk has answered. */
-  CompletableFuture<?> syncDisk();
-
   /** Call it once the cluster is known. */
   ArchiveFiles archiveFiles(long cluster);
 

@@ -41,7 +41,6 @@ final class RealMachine implements Machine, AutoCloseable {
   private final Executor exchange;
   private final Executor reader;
   private final Executor compiler;
-  private final Executor prober;
   private final Executor judges;
   private final Executor linkers;
   private final LongSupplier wallClock;
@@ -74,7 +73,6 @@ final class RealMachine implements Machine, AutoCloseable {
     this.figures = figures;
     reader = workers.droppingWhenBehind("log-reader", 256);
     compiler = workers.pool("rules", 1);
-    prober = workers.pool("disk-probe", 1);
     judges = workers.growingPool("judging");
     linkers = workers.growingPool("linking");
     segments = new DiskSegments(config.dir().resolve("log"));
@@ -155,23 +153,6 @@ final class RealMachine implements Machine, AutoCloseable {
   @Override
   public WarningStore warningStore() {
     return warnings;
-  }
-
-  @Override
-  public CompletableFuture<?> syncDisk() {
-    return CompletableFuture.runAsync(
-        () -> {
-          try {
-            Files.write(
-                config.dir().resolve("probe"),
-                new byte[1],
-                StandardOpenOption.CREATE,
-                StandardOpenOption.SYNC);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        prober);
   }
 
   @Override

@@ -210,7 +210,7 @@ final class StatusPage {
     if (name.equals(peers.self())) {
       MonitorState own = stages.standing();
       var all = figures(own, stages.details(), now);
-      return new Status.Monitor(name, release, true, leader, voter, state(own, now), all);
+      return new Status.Monitor(name, release, true, leader, voter, state(own, view, now), all);
     }
     Peers.Peer peer = peers.live(name);
     if (peer == null) {
@@ -219,10 +219,10 @@ final class StatusPage {
     long then = peer.latest().times().time();
     var all = figures(peer.standing(), peer.details(), then);
     return new Status.Monitor(
-        name, release, true, leader, voter, state(peer.standing(), then), all);
+        name, release, true, leader, voter, state(peer.standing(), view, then), all);
   }
 
-  private static String state(MonitorState standing, long now) {
+  private String state(MonitorState standing, View view, long now) {
     MonitorState.Judging judging = standing.judging();
     if (!standing.able() && judging.held() == 0) {
       return "starting";
@@ -233,7 +233,8 @@ final class StatusPage {
     if (judging.held() == 0 && judging.awaited() == 0) {
       return "standing by";
     }
-    boolean behind = judging.awaited() != 0 || now - judging.frontier() > BEHIND_MICROS;
+    long sent = stages.marks.allSentThrough(view, now);
+    boolean behind = judging.awaited() != 0 || sent - judging.frontier() > BEHIND_MICROS;
     return behind ? "catching up" : "checking";
   }
 

@@ -34,6 +34,12 @@ final class Lateness {
   /** How far it had come at least {@link #PATIENCE_IN_BACKLOG} ago. */
   private long frontierLongAgo;
 
+  private long secondBegunAt;
+  private long frontierThen;
+
+  /** How far it had come at least a second ago. After a wait it leaps through many slices. */
+  private long frontierASecondAgo;
+
   /** The end of the slice for whose nodes it last waited, and until when it did so. */
   private long waitedFrom;
 
@@ -72,6 +78,11 @@ final class Lateness {
       sampledAt = time;
       sampledFrontier = frontier;
     }
+    if (time - secondBegunAt >= Timing.RETRY) {
+      frontierASecondAgo = frontierThen;
+      secondBegunAt = time;
+      frontierThen = frontier;
+    }
   }
 
   boolean hasBacklog(long frontier) {
@@ -92,6 +103,7 @@ final class Lateness {
     if (isCatchingUp()) {
       return frontierLongAgo;
     }
-    return covered < overdue ? Math.min(overdue + margin, frontier - Timing.RETRY) : 0;
+    long waitedASecond = Math.min(frontier - Timing.RETRY, frontierASecondAgo);
+    return covered < overdue ? Math.min(overdue + margin, waitedASecond) : 0;
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param holes the times of the nodes whose pieces are not all here
  * @param foretold the losses that bear on its time, and that a piece of another slice declares
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
+ * @param rosterTime that of the roster by which it has its holes; 0 if it has none
  * @param endedUnheard the nodes that were ended before it by somebody's word, in a silence, and
  *     when
  */
@@ -22,6 +23,7 @@ public record Sealed(
     List<Announcement> holes,
     List<Announcement> foretold,
     long changes,
+    long rosterTime,
     Int2LongMap endedUnheard) {
   public Sealed(
       Extent extent,
@@ -29,6 +31,6 @@ public record Sealed(
       List<Announcement> holes,
       List<Announcement> foretold,
       long changes) {
-    this(extent, pieces, holes, foretold, changes, Int2LongMaps.EMPTY_MAP);
+    this(extent, pieces, holes, foretold, changes, 0, Int2LongMaps.EMPTY_MAP);
   }
 }

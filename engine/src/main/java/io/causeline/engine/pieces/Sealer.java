@@ -117,6 +117,7 @@ public final class Sealer {
         holes,
         foretold,
         changes,
+        missing.isEmpty() ? 0 : situation.rosterTime(),
         endedUnheard);
   }
 

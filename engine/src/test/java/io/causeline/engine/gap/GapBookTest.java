@@ -48,7 +48,7 @@ class GapBookTest {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
         extent,
-        1,
+        1, 0,
         StatedErrors.NONE,
         Long.MAX_VALUE,
         announcements,

@@ -145,7 +145,7 @@ class RecentStatesTest {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
         extent,
-        0,
+        0, 0,
         StatedErrors.NONE,
         KEPT_MICROS,
         List.of(reached),
@@ -157,7 +157,7 @@ class RecentStatesTest {
   private static Outline lackingANode(long slice) {
     var extent = new Extent(slice, slice, IntList.of(1), 0, 0, new long[0]);
     return new Outline(
-        extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], new long[0], List.of());
+        extent, 0, 0, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], new long[0], List.of());
   }
 
   @Test

@@ -19,8 +19,8 @@ final class LagTrend {
         || workers.stream().anyMatch(worker -> worker.awaited() != 0);
   }
 
-  /** Call it often. Returns the seconds by which the lag has lately grown in each second. */
-  double lagGrowth(long present, List<MonitorState.Judging> workers) {
+  /** The seconds by which the lag has lately grown in each second. */
+  private double lagGrowth(long present, List<MonitorState.Judging> workers) {
     long frontier =
         workers.stream()
             .mapToLong(MonitorState.Judging::frontier)

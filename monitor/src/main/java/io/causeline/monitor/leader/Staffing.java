@@ -1,5 +1,6 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
@@ -71,9 +72,9 @@ public final class Staffing {
    * @param now on the monotonic clock
    */
   public void tick(
-      Ledger ledger, Map<String, MonitorState> live, boolean leads, boolean starved, long now) {
+      Ledger ledger, Map<String, MonitorState> live, NodeMarks marks, boolean leads, boolean starved, long now) {
     View view = ledger.view();
-    Strain strain = strain(view, live);
+    Strain strain = strain(view, live, marks);
     List<String> workers = choose(view.workers(), live, starved ? Strain.OVERLOADED : strain, now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);
@@ -98,7 +99,7 @@ public final class Staffing {
         : "it and another monitor do not hear each other";
   }
 
-  private Strain strain(View view, Map<String, MonitorState> live) {
+  private Strain strain(View view, Map<String, MonitorState> live, NodeMarks marks) {
     long time = view.rosterTime();
     boolean gains =
         lagTrend.gains(
@@ -110,7 +111,7 @@ public final class Staffing {
                 .toList());
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
-    } else if (time - view.overallCheckedThrough() < LATE_MICROS) {
+    } else if (marks.allSentThrough(view, time) - view.overallCheckedThrough() < LATE_MICROS) {
       return Strain.CURRENT;
     } else if (gains) {
       return Strain.CATCHING_UP;

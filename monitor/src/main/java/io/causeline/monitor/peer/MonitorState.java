@@ -14,7 +14,6 @@ import java.util.List;
  * @param storing whether it takes pieces
  * @param able whether it is in touch with the ledger and its peers, and its findings get stored
  * @param diskFails whether it has lately failed to write a checkpoint
- * @param diskStalls whether its disk has not answered for a while, and the ledger stands still
  * @param hasItsShare whether it has fetched its copies of the records, recent and archived
  * @param loadPercent how busy the busier half of its engine is, unless that is catching up
  * @param unheard the members that it has not heard for a while
@@ -24,7 +23,6 @@ public record MonitorState(
     boolean storing,
     boolean able,
     boolean diskFails,
-    boolean diskStalls,
     boolean hasItsShare,
     int loadPercent,
     List<String> unheard,
@@ -38,7 +36,7 @@ public record MonitorState(
 
   public static final MonitorState STARTING =
       new MonitorState(
-          false, false, false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
+          false, false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
 
   /**
    * How far a monitor has come with its partitions.
@@ -73,8 +71,7 @@ public record MonitorState(
   }
 
   void write(ByteWriter out) {
-    int ofDisk = (diskFails ? 4 : 0) | (diskStalls ? 16 : 0);
-    out.int8((storing ? 1 : 0) | (able ? 2 : 0) | ofDisk | (hasItsShare ? 8 : 0));
+    out.int8((storing ? 1 : 0) | (able ? 2 : 0) | (diskFails ? 4 : 0) | (hasItsShare ? 8 : 0));
     out.varint(loadPercent).texts(unheard);
     out.int64(judging.held).int64(judging.awaited);
     out.int64(judging.frontier)
@@ -99,7 +96,6 @@ public record MonitorState(
         (flags & 1) != 0,
         (flags & 2) != 0,
         (flags & 4) != 0,
-        (flags & 16) != 0,
         (flags & 8) != 0,
         loadPercent,
         unheard,

@@ -52,6 +52,17 @@ public final class NodeMarks {
     marks.merge(mark.node, mark, Mark::mergedWith);
   }
 
+  /** The time, up to {@code now}, through which all live nodes have sent. Checking waits there. */
+  public long allSentThrough(View view, long now) {
+    long through = now;
+    for (NodeState node : view.roster()) {
+      if (node.status() == NodeState.Status.LIVE) {
+        through = Math.min(through, Math.max(node.since(), of(node.id()).watermark()));
+      }
+    }
+    return through;
+  }
+
   /** The marks of the nodes that have not ended. It forgets the others. */
   public List<Mark> ofRunningNodes(View view) {
     // A node that is not in the roster has just joined, or has ended long ago.

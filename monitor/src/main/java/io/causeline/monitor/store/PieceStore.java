@@ -25,6 +25,9 @@ public final class PieceStore {
   /** A partition vouches for less than it has taken, by up to this much. */
   private static final long NEEDED_NEXT_MICROS = Timing.STEPS_COUNTED_BY + Timing.RETRY;
 
+  /** A piece that is this old when it comes is of a backlog, and not merely late. */
+  private static final long BACKLOG_AGE_MICROS = Timing.NODE_AWAITED + Timing.NODE_SILENT;
+
   private final SegmentFiles files;
   private final Limits limits;
   private final Counters counters;
@@ -35,6 +38,11 @@ public final class PieceStore {
   private volatile long unloadedThrough = Long.MIN_VALUE;
   private volatile long firstKept;
   private volatile long checkedThrough;
+  private volatile long now;
+
+  /** When an agent last offered a backlog that checking has yet to reach. */
+  private volatile long backlogOfferedAt;
+
   private volatile long retentionMicros;
 
   /**
@@ -86,8 +94,9 @@ public final class PieceStore {
   }
 
   /**
-   * Returns whether the piece needs no further copy from here: it is held, or too old to be. A full
-   * store takes only what checking needs next, and the rest stays with its agent.
+   * Returns whether the piece needs no further copy from here: it is held, or too old to be. A store
+   * that is full of a backlog, or cannot be trimmed, takes only what checking needs next. The rest
+   * stays with its agent.
    *
    * @param likelyRead false for a spare copy, which is read only after a failure
    */
@@ -95,6 +104,9 @@ public final class PieceStore {
     Segments open = segments;
     long reach = Math.max(header.slice(), Slices.of(header.watermark()));
     if (open != null && !hasExpired(reach) && !index.has(header)) {
+      if (header.since() > checkedThrough && now - header.watermark() > BACKLOG_AGE_MICROS) {
+        backlogOfferedAt = now;
+      }
       if (open.isFull() && header.since() > checkedThrough + NEEDED_NEXT_MICROS) {
         return false;
       }
@@ -148,10 +160,12 @@ public final class PieceStore {
    * Loads, trims and writes. It returns whether there is more to do at once.
    *
    * @param neededFrom only the limits of size may drop what is later than this
-   * @param checkedThrough nothing that is later than this is dropped
    */
   public boolean upkeep(long cluster, long now, long neededFrom, long checkedThrough) {
     this.checkedThrough = checkedThrough;
+    // After a start, the agents' backlogs are still to come.
+    backlogOfferedAt = this.now == 0 ? now : backlogOfferedAt;
+    this.now = now;
     try {
       Segments open = segments;
       if (open == null) {
@@ -163,7 +177,7 @@ public final class PieceStore {
       }
       loadNext(open);
       // Trimming comes first, since it is what frees a full disk.
-      trim(open, now, neededFrom);
+      trim(open, neededFrom);
       open.flush();
       writeFailed = false;
     } catch (IOException e) {
@@ -189,10 +203,12 @@ public final class PieceStore {
     }
   }
 
-  private void trim(Segments open, long now, long neededFrom) throws IOException {
+  private void trim(Segments open, long neededFrom) throws IOException {
     boolean needsRoom = writeFailed && open.oldest() < neededFrom;
-    long dropped =
-        open.expire(Math.min(neededFrom, now - limits.ageMicros()), checkedThrough, needsRoom);
+    // A backlog comes faster than checking could ever be, and is safe in the agents' spools.
+    boolean keepsUnchecked = now - backlogOfferedAt < Timing.NODE_SILENT;
+    long keepFrom = Math.min(neededFrom, now - limits.ageMicros());
+    long dropped = open.expire(keepFrom, checkedThrough, keepsUnchecked, needsRoom);
     if (dropped != 0) {
       firstKept = Math.max(firstKept, Slices.of(dropped) + 1);
       index.dropBefore(firstKept);

@@ -259,10 +259,10 @@ final class Segments {
 
   /**
    * Drops the oldest segments while they are too many or too old, and one more if the disk needs
-   * room, but none that is yet to be checked. It returns the latest time at which a dropped piece
+   * room. It returns the latest time at which a dropped piece
    * begins, or 0.
    */
-  long expire(long keepFrom, long checkedThrough, boolean needsRoom) throws IOException {
+  long expire(long keepFrom, long checkedThrough, boolean keepsUnchecked, boolean needsRoom) throws IOException {
     List<Long> expired = new ArrayList<>();
     long dropped = 0;
     synchronized (this) {
@@ -273,7 +273,7 @@ final class Segments {
         long piecesMax = limits.pieces() * (replayed ? REPLAYED_FACTOR : 1);
         boolean tooMany = (tooLarge && oldest.memory == null) || totalPieces > piecesMax;
         // What an earlier run left may be more than this one has room for.
-        boolean stays = oldest.newestSince > checkedThrough && (isLoaded() || !isFull());
+        boolean stays = keepsUnchecked && oldest.newestSince > checkedThrough && (isLoaded() || !isFull());
         if (stays || (!tooMany && oldest.newestSince >= keepFrom)) {
           break;
         }

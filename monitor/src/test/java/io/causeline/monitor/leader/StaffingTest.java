@@ -155,7 +155,7 @@ class StaffingTest {
       live.put(
           name,
           new MonitorState(
-              true, true, false, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
+              true, true, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
     }
 
     assertThat(after(1)).isEqualTo(ALL);
@@ -177,7 +177,6 @@ class StaffingTest {
         new MonitorState(
             true,
             true,
-            false,
             false,
             true,
             load,

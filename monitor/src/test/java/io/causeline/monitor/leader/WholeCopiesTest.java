@@ -95,7 +95,7 @@ class WholeCopiesTest {
     live.put(
         "a",
         new MonitorState(
-            true, true, true, false, true, 0, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
+            true, true, true, true, 0, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
     stands("b", true, false, ChainTip.NONE_OF_ANY);
     assertThat(after(60)).isEmpty();
 
@@ -119,7 +119,6 @@ class WholeCopiesTest {
             true,
             true,
             diskFails,
-            false,
             hasItsShare,
             0,
             List.of(),

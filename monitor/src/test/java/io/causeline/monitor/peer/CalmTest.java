@@ -51,7 +51,6 @@ class CalmTest {
         true,
         able,
         false,
-        false,
         true,
         loadPercent,
         List.of(),

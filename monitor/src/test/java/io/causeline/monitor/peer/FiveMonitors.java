@@ -19,7 +19,6 @@ public final class FiveMonitors implements PeerLinks {
           true,
           true,
           false,
-          false,
           true,
           0,
           List.of(),

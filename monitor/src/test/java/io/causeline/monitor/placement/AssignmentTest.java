@@ -24,7 +24,6 @@ class AssignmentTest {
           true,
           true,
           false,
-          false,
           true,
           0,
           List.of(),

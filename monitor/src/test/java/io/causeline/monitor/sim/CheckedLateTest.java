@@ -4,6 +4,7 @@ import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
@@ -155,6 +156,8 @@ class CheckedLateTest {
           world.monitors.get(3).kill();
           pass(world, 20 * SECOND);
           assertThat(world.ledger.gaps.values())
+              // The wait for the node has left no trigger under its own gap.
+              .filteredOn(gap -> gap.cause() != Cause.BEHIND || !gap.from().equals(gap.to()))
               .anyMatch(gap -> gap.keys() != null)
               .allMatch(gap -> gap.checkedLate().isEmpty());
         });
@@ -165,8 +168,8 @@ class CheckedLateTest {
     play(
         1,
         world -> {
-          cutOff(world, 0, 7 * SECOND);
-          pass(world, 7 * SECOND);
+          cutOff(world, 0, 11 * SECOND);
+          pass(world, 11 * SECOND);
           world.monitors.get(3).keysStandStill = true;
           pass(world, 1_500 * MILLI);
           world.monitors.get(3).keysStandStill = false;

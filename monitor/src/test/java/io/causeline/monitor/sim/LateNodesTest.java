@@ -71,7 +71,7 @@ class LateNodesTest {
 
     assertThat(world.ledger.reports.values())
         .isNotEmpty()
-        .allMatch(it -> it.acknowledgedAt().isBefore(it.settledAt().plusSeconds(10)));
+        .allMatch(it -> it.settledAt().plusSeconds(10).isAfter(it.acknowledgedAt()));
     assertThat(world.ledger.gaps.values())
         .filteredOn(gap -> gap.cause() == Cause.BEHIND)
         .allMatch(gap -> gap.from().equals(gap.to()));

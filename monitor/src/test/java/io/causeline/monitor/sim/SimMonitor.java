@@ -65,9 +65,6 @@ final class SimMonitor {
   /** Its disk does not answer, so the thread for checkpoints takes no turn. */
   boolean checkpointsHang;
 
-  /** Until this time a sync of its disk does not return. */
-  long diskStallsUntil;
-
   /** Its writes wait, though it sees those of the others. */
   boolean writesHang;
 
@@ -205,17 +202,6 @@ final class SimMonitor {
     @Override
     public WarningStore warningStore() {
       return disk;
-    }
-
-    @Override
-    public CompletableFuture<?> syncDisk() {
-      var synced = new CompletableFuture<Boolean>();
-      if (timeline.now() < diskStallsUntil) {
-        timeline.at(diskStallsUntil, () -> synced.complete(true));
-      } else {
-        synced.complete(true);
-      }
-      return synced;
     }
 
     @Override

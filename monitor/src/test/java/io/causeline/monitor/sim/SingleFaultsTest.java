@@ -4,6 +4,8 @@ import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.report.Cause;
+import java.util.Set;
 import io.causeline.monitor.peer.CopyCounts;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Topic;
@@ -183,7 +185,7 @@ class SingleFaultsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"dies", "is cut off and returns", "joins"})
-  void noGapComesForTimeThatTheLeadersGapHasLongPassed(String node) {
+  void gapsThatComeLongAfterwardsLieUnderTheOverdueGap(String node) {
     world.monitors.forEach(it -> it.keysStandStill = true);
     pass(SECOND);
     switch (node) {
@@ -192,8 +194,7 @@ class SingleFaultsTest {
       default -> world.agents.get(0).cutOff = true;
     }
     pass(30 * SECOND);
-    Map<String, Instant> starts = new HashMap<>();
-    world.ledger.gaps.forEach((id, gap) -> starts.put(id, gap.from()));
+    Set<String> earlier = Set.copyOf(world.ledger.gaps.keySet());
     long passed = world.ledger.checkedThrough();
 
     faults.burst(10 * SECOND);
@@ -202,9 +203,17 @@ class SingleFaultsTest {
     world.agents.get(0).cutOff = false;
     pass(30 * SECOND);
 
-    assertThat(world.ledger.gaps.values())
-        .filteredOn(gap -> Times.micros(gap.from()) < passed - 3 * SECOND)
-        .allMatch(gap -> gap.from().equals(starts.get(gap.id())));
+    List<Gap> overdue =
+        earlier.stream().map(world.ledger.gaps::get).filter(it -> it.cause() == Cause.BEHIND).toList();
+    for (Gap gap : world.ledger.gaps.values()) {
+      long from = Times.micros(gap.from());
+      if (from < passed - 3 * SECOND && !earlier.contains(gap.id())) {
+        assertThat(overdue)
+            .filteredOn(it -> Oracle.spans(it, from) && Oracle.spans(it, passed - 3 * SECOND))
+            .flatMap(Gap::rules)
+            .containsAll(gap.rules());
+      }
+    }
     assertThat(world.ledger.gaps.values().stream().filter(gap -> gap.to() == null))
         .hasSize(node.equals("dies") ? 1 : 0);
   }
@@ -213,7 +222,7 @@ class SingleFaultsTest {
   void lateCheckingIsShownAsUnderWayUntilItsGapsSayThatItIsDone() {
     for (int silence = 0; silence < 3; silence++) {
       world.agents.get(silence).cutOff = true;
-      pass(7 * SECOND);
+      pass(11 * SECOND);
       world.agents.get(silence).cutOff = false;
       assertThat(world.monitors).anyMatch(SimMonitor::isCheckingLate);
       for (int left = 3_000;
@@ -397,7 +406,7 @@ class SingleFaultsTest {
   }
 
   @Test
-  void whatWasRefusedOfMonitorsThatKeptTheirPartitionsIsJudgedAgain() {
+  void findingsThatWaitedLongAreStoredIfTheirMonitorsKeptTheirPartitions() {
     faults.burst(20 * SECOND);
     pass(5 * SECOND);
     world.ledger.holdsFindings = true;
@@ -405,7 +414,7 @@ class SingleFaultsTest {
     world.ledger.holdsFindings = false;
     pass(30 * SECOND);
 
-    assertThat(world.ledger.refusals).isPositive();
+    assertThat(world.ledger.refusals).isZero();
     assertThat(world.ledger.view().overallCheckedThrough())
         .isGreaterThan(world.timeline.now() - 3 * SECOND);
     assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);

@@ -173,17 +173,30 @@ class PieceStoreTest {
 
   @ParameterizedTest(name = "the limit is the index's: {0}")
   @ValueSource(booleans = {true, false})
-  void aPieceThatWasConfirmedStaysUntilItIsChecked(boolean index) {
+  void aFullStoreDropsItsOldestTimeThoughThatIsUnchecked(boolean index) {
+    PieceStore store = new PieceStore(new SimDisk(), index ? SMALL_INDEX : SMALL, new Counters());
+    for (int number = 0; number < batches.size(); number++) {
+      store.upkeep(CLUSTER, Slices.firstMicro(number + 1), 0, 0);
+      assertThat(add(store, number)).as("batch %d", number).isTrue();
+    }
+
+    assertThat(store.hasExpired(200)).isTrue();
+    assertThat(IntStream.range(300, 400)).allMatch(number -> read(store, number) != null);
+  }
+
+  @ParameterizedTest(name = "the limit is the index's: {0}")
+  @ValueSource(booleans = {true, false})
+  void aBacklogThatWasConfirmedStaysUntilItIsChecked(boolean index) {
     PieceStore store = open(new SimDisk(), index ? SMALL_INDEX : SMALL);
     int confirmed = 0;
     for (; confirmed < batches.size() && add(store, confirmed); confirmed++) {
-      store.upkeep(CLUSTER, Slices.firstMicro(confirmed), 0, 0);
+      store.upkeep(CLUSTER, NOW + Slices.firstMicro(confirmed), 0, 0);
     }
 
     assertThat(IntStream.range(0, confirmed)).allMatch(number -> read(store, number) != null);
     assertThat(confirmed).as("the store stays bounded").isBetween(100, 300);
 
-    store.upkeep(CLUSTER, NOW, 0, Slices.firstMicro(confirmed));
+    store.upkeep(CLUSTER, 2 * NOW, 0, Slices.firstMicro(confirmed));
     assertThat(add(store, confirmed)).isTrue();
     assertThat(read(store, confirmed)).isEqualTo(batches.get(confirmed));
   }
@@ -193,7 +206,7 @@ class PieceStoreTest {
     PieceStore store = open(new SimDisk(), SMALL_INDEX);
     for (int number = 2; number < batches.size(); number++) {
       add(store, number);
-      store.upkeep(CLUSTER, Slices.firstMicro(number), 0, 0);
+      store.upkeep(CLUSTER, NOW + Slices.firstMicro(number), 0, 0);
     }
 
     assertThat(add(store, 1)).isTrue();

@@ -167,7 +167,7 @@ public final class Linker {
     }
     SliceCells finished = cells.cells(cells.draftBytes() <= keptBytesMax);
     RecordIndex built = index.toIndex(table.size());
-    byte[] outline = outline(records, sealed.extent(), lacking, plan, source.retentionMicros());
+    byte[] outline = outline(records, sealed, lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
     var falls =
         new ClockFalls(sealed, lacking, announcements.clockErrors, source.index(), edges, marks);
@@ -386,7 +386,8 @@ public final class Linker {
   }
 
   private byte[] outline(
-      Records records, Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
+      Records records, Sealed slice, IntList lacking, Plan plan, long retentionMicros) {
+    Extent sealed = slice.extent();
     Events.announceMatches(handlings.seen, announcements);
     room.announce(plan, announcements);
     List<RecordType> routed = new ArrayList<>();
@@ -412,6 +413,7 @@ public final class Linker {
     new Outline(
             extent,
             plan.edition().version(),
+            slice.rosterTime(),
             StatedErrors.of(announcements.clockErrors),
             retentionMicros,
             announcements.all(),
