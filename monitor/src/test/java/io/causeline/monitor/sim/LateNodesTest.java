@@ -85,12 +85,13 @@ class LateNodesTest {
     world.agents.get(0).kill();
     pass(5_500 * MILLI);
     world.ledger.declareGone("node-0");
-    pass(10 * SECOND);
+    pass(4 * SECOND);
 
     assertThat(world.oracle.longestLag).isLessThan(7_500 * MILLI);
     assertThat(Incident.of(world.ledger.gaps.values()))
-        .singleElement()
-        .matches(it -> !it.isOpen() && it.head().reason().equals("node-0 fell silent"));
+        .noneMatch(Incident::isOpen)
+        .map(it -> it.head().reason())
+        .containsExactly("node-0 fell silent");
   }
 
   @ParameterizedTest(name = "at second {0} of the wait")
