@@ -14,8 +14,8 @@ from dataclasses import dataclass
 from .cluster import Cluster
 from .history import History
 from .new_keys import gaps_of_new_keys
-from .overload import messages_a_second, triggers_a_second
-from .timing import CLOSE_CALL
+from .overload import lag_after, messages_a_second, triggers_a_second
+from .timing import CLOSE_CALL, PROMISED_SECONDS
 from .trial import NODES, Trial
 
 WARM_UP_SECONDS = 25
@@ -29,6 +29,11 @@ PLANTED_BUGS = 200
 """So many in the run, not counting the burst's own."""
 MESSAGES_PER_FLOW = 41
 MESSAGES_PER_TRIGGER = 4.5
+SHARE_IN_BURST = 0.8
+"""Of their capacity, the monitors must use so much during a burst."""
+SHARE_OF_SPARE = 0.9
+"""Afterwards the backlog must shrink by so much of what the load leaves them."""
+CAUGHT_UP_SECONDS = 3
 
 
 @dataclass(frozen=True)
@@ -43,10 +48,10 @@ class Capacity:
 def burst(trial: Trial) -> None:
     """Ten times the load for 30 s, which is twice the monitors' capacity."""
     overload(trial, 2, times_the_load=10)
-    trial.judge_after_late_checking()
     expect_load_was_held(trial)
     history, began = trial.history, trial.began
-    late = {gap["cause"] for gap in gaps_of_new_keys(history, began + BURST_END + 10, math.inf)}
+    calm = trial.faults[-1][1] + PROMISED_SECONDS
+    late = {gap["cause"] for gap in gaps_of_new_keys(history, calm, math.inf)}
     trial.expect("no-close-call-after", CLOSE_CALL not in late, CLOSE_CALL)
     for unit, rate in (("messages", messages_a_second), ("triggers", triggers_a_second)):
         starts = range(WARM_UP_SECONDS, LOAD_END - STRETCH_SECONDS, 2)
@@ -57,7 +62,6 @@ def burst(trial: Trial) -> None:
 def triple_burst(trial: Trial) -> None:
     """For 30 s the load is three times the monitors' capacity. All of it is checked in the end."""
     capacity = overload(trial, 3, times_the_load=9)
-    trial.judge_after_late_checking()
     expect_load_was_held(trial)
     expect_work_goes_on(trial, "triggers", triggers_a_second, capacity.triggers)
 
@@ -65,7 +69,6 @@ def triple_burst(trial: Trial) -> None:
 def tenfold_burst(trial: Trial) -> None:
     """For 30 s the load is ten times their capacity, and they keep 80% of their best rate."""
     capacity = overload(trial, 10, times_the_load=30)
-    trial.judge()
     expect_load_was_held(trial)
     expect_work_goes_on(trial, "triggers", triggers_a_second, capacity.triggers)
 
@@ -85,8 +88,39 @@ def overload(trial: Trial, multiple: int, times_the_load: int) -> Capacity:
         *("--burst-seconds", str(BURST_END - BURST_START)),
     )
     start(trial, "tape", "play", tape)
-    trial.fault(BURST_START, BURST_END)
+    drained = drained_by(capacity.messages, rate, multiple * capacity.messages)
+    trial.fault(BURST_START, max(BURST_END, drained - PROMISED_SECONDS))
+    trial.await_simulator()
+    trial.at(drained + PROMISED_SECONDS)
+    trial.judge_after_late_checking()
+    expect_backlog_drains(trial, drained)
     return capacity
+
+
+def drained_by(capacity: int, rate: int, burst_rate: int) -> float:
+    """The second by which a burst's backlog must be gone. After the load, all capacity is spare."""
+    backlog = (burst_rate - SHARE_IN_BURST * capacity) * (BURST_END - BURST_START)
+    under_load = SHARE_OF_SPARE * (capacity - rate)
+    left = backlog - under_load * (LOAD_END - BURST_END)
+    if left <= 0:
+        return BURST_END + backlog / under_load
+    return LOAD_END + left / (SHARE_OF_SPARE * capacity)
+
+
+def expect_backlog_drains(trial: Trial, second: float) -> None:
+    """Nothing is skipped, so every violation gets its report, and no gap of lost time remains."""
+    history, verdict = trial.history, trial.last_line("verify.log")
+    lags = [lag_after(history, monitor, trial.began + second) for monitor in history.monitors]
+    trial.expect(
+        "backlog-drains",
+        max(lags) <= CAUGHT_UP_SECONDS,
+        f"at second {second:.0f} checking is still {max(lags):.1f} s behind",
+    )
+    trial.expect(
+        "every-violation-is-reported",
+        verdict["reported"] == verdict["violations"],
+        f"{verdict['reported']} of {verdict['violations']} are reports",
+    )
 
 
 def expect_load_was_held(trial: Trial) -> None:
@@ -100,7 +134,7 @@ def expect_work_goes_on(
 ) -> None:
     during = rate(trial.history, trial.began + BURST_START, trial.began + BURST_END)
     trial.outcome.figures |= {f"{unit}InBurst": during, f"{unit}AtBest": best}
-    trial.expect(f"{unit}-go-on", during >= 0.8 * best, f"{during} a second against {best}")
+    trial.expect(f"{unit}-go-on", during >= SHARE_IN_BURST * best, f"{during} a second against {best}")
 
 
 def start(trial: Trial, *command: str) -> None:

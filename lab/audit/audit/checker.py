@@ -82,7 +82,7 @@ def check_no_gap(history: History, verdict: Json) -> dict[str, list[str]]:
 
 
 def check_share_reported(verdict: Json) -> dict[str, list[str]]:
-    """Records that are only old, late or put aside must give their reports in the end."""
+    """Records that are only old or late must give their reports in the end."""
     reported, violations = verdict["reported"], verdict["violations"]
     enough = reported >= REPORTED_SHARE * violations
     return {

@@ -1,5 +1,6 @@
 """How much the monitors did in a second, by their own figures."""
 
+import math
 from collections.abc import Callable
 from itertools import pairwise
 
@@ -20,6 +21,12 @@ def triggers_a_second(history: History, start: float, end: float) -> int:
     """A message may be linked and never judged, so the rules' counts are a second measure."""
     calls = statuses(history, history.monitors[0])
     return round(growth(calls, lambda call: int(call["triggers"]), start, end) / (end - start))
+
+
+def lag_after(history: History, monitor: str, time: float) -> float:
+    """In seconds, by the monitor's first answer from this time on."""
+    lags = (it["figures"]["lagMs"] / 1000 for it in statuses(history, monitor) if it["sent"] >= time)
+    return float(next(lags, math.inf))
 
 
 def messages_linked(status: Json) -> int:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Of two members only one has the agent, and it leaves the cluster while all monitors are down.
 
-Its records all arrive afterwards, in time that is put aside. The other member runs on, and breaks a rule.
+Its records all arrive afterwards, while checking is far behind. The other member runs on, and breaks a rule.
 CONTROL=1 has it leave before the monitors are stopped.
 """
 import sys

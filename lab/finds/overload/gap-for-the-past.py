@@ -41,7 +41,7 @@ with LoadedCluster(2) as cluster:
         cluster.began = began
     cluster.follow(lambda: sim.poll() is not None)
     cluster.reasons()
-    any("put aside" in gap["reason"] for gap in list(cluster.gaps.values())) or give_up(
+    any(gap["cause"] == "behind" for gap in list(cluster.gaps.values())) or give_up(
         "the burst did not overload the monitors"
     )
     earliest, breaches = {}, []

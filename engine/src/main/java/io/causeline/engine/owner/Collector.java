@@ -184,13 +184,7 @@ final class Collector {
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
-    // The leader's gap shows no suspects, so a partition that is behind it still does.
-    output.unchecked.removeIf(
-        trigger ->
-            gaps.isCovered(
-                trigger,
-                trigger.suspect() == null ? covered : partition.covered,
-                situation.openSince()));
+    output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
     output.unchecked.removeIf(
         trigger ->
             pass.scope.isLate
@@ -207,11 +201,8 @@ final class Collector {
       output.unchecked.removeIf(trigger -> trigger.doubt() == Doubt.REMOVED);
     }
     output.unchecked.forEach(trigger -> gaps.add(trigger, checkedAgainFrom));
-    for (Unjudged stretch : output.unjudged) {
-      // The leader's gap says only that reports may come late, and these never will.
-      long from = stretch.cause().equals(LossCause.SKIPPED) ? partition.covered : covered;
-      gaps.add(stretch, partition.number, from, situation.openSince());
-    }
+    output.unjudged.forEach(
+        stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));
     output.reports.clear();
     output.violated.clear();
     output.cleared.clear();

@@ -66,6 +66,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addUnequalClocks(seed, twists);
     Twist.addKilledContainer(seed, twists);
     Twist.addCollections(seed, twists);
+    Twist.addBacklog(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }

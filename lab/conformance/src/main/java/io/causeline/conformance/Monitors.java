@@ -75,7 +75,7 @@ final class Monitors {
   private List<NodeState> roster = new ArrayList<>();
   private long now = Agents.JOINED_AT;
 
-  /** In between the monitors take no turn, as if overloaded. Then some skip to the present. */
+  /** In between the monitors take no turn, as if overloaded. With a full log, some then skip. */
   private final long stalledFrom;
 
   private long stalledUntil;
@@ -122,8 +122,8 @@ final class Monitors {
     }
     watermarks = new long[nodes];
     Arrays.fill(watermarks, Agents.JOINED_AT);
-    stalledFrom =
-        twists.contains(Twist.SHEDDING) ? dice.between(now + 1, agents.end) : Long.MAX_VALUE;
+    boolean stalls = twists.contains(Twist.FULL_LOG) || twists.contains(Twist.BACKLOG);
+    stalledFrom = stalls ? dice.between(now + 1, agents.end) : Long.MAX_VALUE;
     stalledUntil =
         stalledFrom == Long.MAX_VALUE ? stalledFrom : stalledFrom + dice.between(1, 1_000_000);
     rulesEndAt =
@@ -198,7 +198,7 @@ final class Monitors {
   }
 
   /**
-   * A real monitor that is far behind puts time aside. These never do, so on a slow network they
+   * On a slow network the monitors
    * may work on after the run for as long as they get further. Nothing may be missed in the end.
    */
   private boolean isStillCatchingUp(long until) {
@@ -260,6 +260,7 @@ final class Monitors {
     if (now >= stalledUntil) {
       IntStream.range(0, monitors)
           .filter(monitor -> monitor == 0 || dice.percent(50))
+          .filter(monitor -> twists.contains(Twist.FULL_LOG))
           .forEach(monitor -> engine.skip(monitor, now));
       stalledUntil = Long.MAX_VALUE;
     } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {

@@ -44,7 +44,7 @@ final class RandomRun {
           Twist.REMOVED_NODE,
           Twist.RUNS_ON,
           Twist.SILENT_NODE,
-          Twist.SHEDDING,
+          Twist.FULL_LOG,
           Twist.LATE_RULES);
 
   private final Vocabulary words;
@@ -315,7 +315,7 @@ final class RandomRun {
   private MessageType kafkaRecord(TruthLog writer) {
     boolean mayBeExit =
         has(Twist.EXITS, Twist.LOST_RECORDS, Twist.LOST_STEPS, Twist.LOST_BATCHES)
-            || has(Twist.KILLED_NODE, Twist.SHEDDING, Twist.CRASHES)
+            || has(Twist.KILLED_NODE, Twist.FULL_LOG, Twist.CRASHES)
             || (writer.equals(logs.get(logs.size() - 1))
                 && has(
                     Twist.UNRELATED_DEATH,

@@ -32,8 +32,8 @@ enum Twist {
   UNREADABLE_FIELDS(true),
   /** A node dies with its last batches unsent. */
   KILLED_NODE(true),
-  /** The monitors stall, and some then put that time aside. */
-  SHEDDING(true),
+  /** The monitors stall, and the logs drop that time before some have read it. */
+  FULL_LOG(true),
   /** The rules are installed in mid-run, and each node takes them up in its own time. */
   LATE_RULES(true),
   /** Several nodes freeze at one moment with records unsent, and resume about 6 s later in turn. */
@@ -131,7 +131,9 @@ enum Twist {
   /** The node that is removed was a container, and its successor ships all but what it owed. */
   KILLED_CONTAINER(true),
   /** A message's value is a collection, whose elements may also serve as keys. */
-  COLLECTIONS(false);
+  COLLECTIONS(false),
+  /** The monitors stall, and then catch up. */
+  BACKLOG(false);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
@@ -174,11 +176,12 @@ enum Twist {
           FORGOTTEN_ENDS,
           CROSSINGS,
           EARLY_READS,
-          CLUSTERS);
+          CLUSTERS,
+          BACKLOG);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS =
-      EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING, STUCK_STEPS);
+      EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, STUCK_STEPS);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -332,6 +335,13 @@ enum Twist {
     }
   }
 
+  /** Half of the stalls leave all their time in the log. */
+  static void addBacklog(long seed, Set<Twist> twists) {
+    if (new Dice(seed, "backlog").percent(50) && twists.remove(FULL_LOG)) {
+      twists.add(BACKLOG);
+    }
+  }
+
   static void addSlowSteps(long seed, Set<Twist> twists) {
     var dice = new Dice(seed, "slow");
     if (seed >= FIRST_SLOW && dice.percent(50)) {
@@ -416,7 +426,7 @@ enum Twist {
       twists.remove(HAND_OVER);
 
       if (extras.percent(40)) {
-        twists.add(SHEDDING);
+        twists.add(FULL_LOG);
       }
     }
     if (seed % 31 == 0 || seed % 31 == 10) {

@@ -13,7 +13,7 @@ class RareCasesTest {
     "100000003273, a read's write is older than the window and an unrelated node dies",
     "150020033508, a busy key's trigger awaits a confirmation",
     "166010001265, a late pass takes over while it still has a stop",
-    "4301261, a node falls silent in time that is put aside",
+    "4301261, a node falls silent while the monitors stall",
     "7180100001391, the count of steps for one of a trigger's values waits for a write",
     "190000000213, a trigger that holds lies between two of its key that are unchecked",
     "150020006303, a search meets a read whose write has no position yet",
