@@ -17,12 +17,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Matches that stay open while nodes die, and starved monitors skip and check late in turn. */
 class LongFlowsTest {
   @ParameterizedTest(name = "after a {0}")
-  @CsvSource({"skip,22", "silence,14"})
+  @CsvSource({"backlog,22", "silence,14"})
   void matchesThatALatePassOpenedKeepAGapIfItsOwnerDies(String fault, int seconds) {
     var world = new World(1);
     try (SimLedger unused = world.ledger) {
       start(world, 3, false);
-      if (fault.equals("skip")) {
+      if (fault.equals("backlog")) {
         new Faults(world).burst(seconds * SECOND);
       } else {
         cutOff(world, world.agents.get(0), seconds * SECOND);
@@ -69,7 +69,7 @@ class LongFlowsTest {
   }
 
   private static boolean isOfLack(Gap gap) {
-    return gap.cause() == Cause.SKIPPED || gap.cause() == Cause.NODE_SILENT;
+    return gap.cause() == Cause.BEHIND || gap.cause() == Cause.NODE_SILENT;
   }
 
   private static boolean isChecked(Gap gap) {

@@ -204,6 +204,10 @@ final class Oracle {
     return covers(gap, trigger) && gap.checkedLate().getOrDefault(trigger.partition(), 1L) > 0;
   }
 
+  List<String> unreported() {
+    return unreported.stream().map(Violation::toString).toList();
+  }
+
   /** The share of the shipments booked in this time that a gap leaves unchecked. */
   double uncheckedShare(long from, long to) {
     return share(from, to, this::isUnderGap);

@@ -29,10 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a monitor's real stages and engine, with its own clocks and disk. */
 final class SimMonitor {
-  private static final Stages.Limits LIMITS =
-      new Stages.Limits(
-          new PieceStore.Limits(16 << 10, 64 << 10, 16 << 20, 100_000, 30 * Timeline.SECOND),
-          16 << 20);
 
   private static final long WAKE_MICROS = 4 * Timeline.MILLI;
 
@@ -135,7 +131,8 @@ final class SimMonitor {
     Jvm() {
       Peers peers = new Peers(name, world.names(), this::monotonic);
       var around = new Surroundings(this::monotonic, clock, ledger, peers, this::send, counters);
-      stages = new Stages(around, this, LIMITS);
+      var log = new PieceStore.Limits(16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
+      stages = new Stages(around, this, new Stages.Limits(log, 16 << 20));
     }
 
     /** Runs a task in this process: later if it is paused, and never if it has died. */

@@ -17,6 +17,8 @@ public final class Sweep {
   static final List<Scenario> HARDER =
       List.of(
           Scenario.BURST,
+          Scenario.TAKEOVER_BEHIND,
+          Scenario.FULL_LOG,
           Scenario.BACKLOG,
           Scenario.LATE_NODES,
           Scenario.FULL_DISKS,

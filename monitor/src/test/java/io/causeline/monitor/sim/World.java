@@ -31,6 +31,9 @@ final class World {
   final Workload workload;
   final Oracle oracle = new Oracle(this);
 
+  /** How many pieces a monitor's log has room for, from its next start on. */
+  int logPieces = 100_000;
+
   /** The share of messages between monitors that are lost. */
   double lossRate;
 
