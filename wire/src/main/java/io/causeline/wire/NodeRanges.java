@@ -28,6 +28,10 @@ public final class NodeRanges {
     return new NodeRanges(bounds.build().toArray());
   }
 
+  public boolean isEmpty() {
+    return bounds.length == 0;
+  }
+
   public int runs() {
     return bounds.length / 2;
   }
@@ -51,14 +55,14 @@ public final class NodeRanges {
         .flatMap(run -> IntStream.rangeClosed(firstOf(run), lastOf(run)));
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.varint(runs());
     for (int at = 0; at < bounds.length; at++) {
       out.varint(bounds[at] - (at == 0 ? 0 : bounds[at - 1]));
     }
   }
 
-  static NodeRanges read(ByteReader in) {
+  public static NodeRanges read(ByteReader in) {
     int runs = in.count();
     if (runs > in.remaining()) {
       throw new WireException("a node names more peers than its batch can hold");

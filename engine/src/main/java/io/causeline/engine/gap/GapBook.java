@@ -1,5 +1,7 @@
 package io.causeline.engine.gap;
 
+import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Situation;
@@ -83,6 +85,7 @@ public final class GapBook {
   public void add(Outline outline) {
     long end = Slices.lastMicro(outline.extent().lastSlice());
     progress.clocks.add(Math.max(end, outline.extent().latest()), outline.clockErrors().worst());
+    addSilences(outline);
     for (Announcement announcement : outline.announcements()) {
       addOfNode(announcement, outline);
       Slot slot =
@@ -103,6 +106,7 @@ public final class GapBook {
    */
   public void addLate(Outline outline) {
     boolean whole = outline.extent().whole();
+    addSilences(outline);
     for (Announcement announcement : outline.announcements()) {
       boolean isLoss =
           switch (announcement.kind()) {
@@ -126,6 +130,16 @@ public final class GapBook {
         Joins.gap(node, installedAt, progress.skewSince(node.begunAt())).ifPresent(joins::add);
       }
     }
+  }
+
+  private void addSilences(Outline outline) {
+    Extent slice = outline.extent();
+    outline
+        .silences()
+        .nodes()
+        .ids()
+        .filter(node -> !nodeGaps.knowsAllOfSilence(node, Slices.firstMicro(slice.slice())))
+        .forEach(node -> addOfNode(Silences.holeOf(node, slice), outline));
   }
 
   private void addOfNode(Announcement announcement, Outline outline) {

@@ -208,6 +208,15 @@ final class NodeGaps {
     }
   }
 
+  /** Whether a slice that begins at this time, and lacks the node, changes no gap. */
+  boolean knowsAllOfSilence(int node, long time) {
+    Silence silence = silences.get(node);
+    return silence != null
+        && silence.since < time
+        && silence.to == Long.MAX_VALUE
+        && !peers.wereNamedBy(node);
+  }
+
   private void addHole(Announcement hole, LossGaps.Part part) {
     NodeState node = roster.get(hole.node());
     if (node != null && node.hasEnded() && node.lateSince() != 0 && hole.from() > node.lateSince()) {

@@ -32,6 +32,10 @@ final class UnmonitoredPeers {
     latest.put(word.node(), word);
   }
 
+  boolean wereNamedBy(int node) {
+    return latest.containsKey(node);
+  }
+
   /** A node that falls silent has not seen its peer go. */
   void addHole(Announcement hole) {
     Announcement word = latest.get(hole.node());

@@ -1,5 +1,6 @@
 package io.causeline.engine.loss;
 
+import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -205,8 +206,8 @@ public final class Coverage {
    * Takes all the announcements of the slice that begins at {@code start}, after {@link #add} has.
    */
   public void followRemovals(
-      long start, List<Announcement> announcements, IntPredicate isLive, IntPredicate hasEnded) {
-    long withdrawn = known.cutOffNodes.take(start, announcements, isLive, hasEnded);
+      long start, List<Announcement> announcements, NodeRanges removed, IntPredicate isLive, IntPredicate hasEnded) {
+    long withdrawn = known.cutOffNodes.take(start, announcements, removed, isLive, hasEnded);
     if (withdrawn != CutOffNodes.NEVER) {
       noteNewLoss(withdrawn);
     }
@@ -259,7 +260,33 @@ public final class Coverage {
         || idsHideHandOff(from, to);
   }
 
-  /** The nodes of which the last slice lacked a piece. The caller keeps it up. */
+  /** The nodes whose losses go on from slice to slice with no announcement. */
+  public NodeRanges silent() {
+    return known.silent;
+  }
+
+  /** Call it once a slice has announced a hole for each of these nodes. */
+  public void beginSilences(NodeRanges nodes) {
+    known.silent = nodes;
+    known.lacking.removeIf(nodes::contains);
+    known.losses.ofNodes(Hidden.EVENTS).setLasting(nodes);
+    known.cutOffNodes.setLasting(nodes);
+  }
+
+  /** Takes a further slice that lacks the {@link #silent} nodes. */
+  public void prolongSilences(long start, long end) {
+    if (!known.silent.isEmpty()) {
+      known.losses.ofNodes(Hidden.EVENTS).prolong(start, end + clocks.skewSince(start));
+    }
+  }
+
+  /** From now on the {@link #silent} nodes are missing only where a slice announces it. */
+  public void endSilences() {
+    known.silent.ids().forEach(known.lacking::add);
+    beginSilences(NodeRanges.NONE);
+  }
+
+  /** The other nodes of which the last slice lacked a piece. The caller keeps it up. */
   public IntSet lacking() {
     return known.lacking;
   }
@@ -416,6 +443,7 @@ public final class Coverage {
 
   public void skip(long from, long to) {
     // A node may have begun to host entities meanwhile. One that was silent could not have said so.
+    endSilences();
     known.ties.doubt(node -> !known.lacking.contains(node));
     known.cutOffNodes.skip();
     addLoss(Loss.of(Hidden.SLICES, from, to));

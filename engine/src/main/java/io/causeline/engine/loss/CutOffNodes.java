@@ -1,5 +1,10 @@
 package io.causeline.engine.loss;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import io.causeline.wire.NodeRanges;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -34,6 +39,21 @@ final class CutOffNodes {
   /** Every slice from this time on has been taken. It is 0 before the first. */
   private long listeningSince;
 
+  /** The silent nodes that slices no longer announce. Few slices change anything for them. */
+  private NodeRanges lasting = NodeRanges.NONE;
+
+  /** The other nodes with an absence. */
+  private final IntSet announced = new IntOpenHashSet(0);
+
+  private long lastingSince;
+  private NodeRanges lastRemoved = NodeRanges.NONE;
+
+  /** What the {@link #lasting} were last reviewed by; null if they must be again. */
+  private @Nullable Grounds reviewedBy;
+
+  /** {@code oldWords} has those of a group that are older than some lasting absence. */
+  private record Grounds(Int2LongMap oldWords, long ties, boolean hasListenedLong) {}
+
   private static final class Absence {
     /** The start of the first slice that lacked the node. */
     final long since;
@@ -59,6 +79,16 @@ final class CutOffNodes {
     return absence != null && absence.cutOff ? absence.lastTouch : NEVER;
   }
 
+  /** Call it once a slice has announced a hole for each of these nodes. */
+  void setLasting(NodeRanges nodes) {
+    lasting.ids().forEach(announced::add);
+    announced.removeIf(nodes::contains);
+    lasting = nodes;
+    lastingSince = nodes.ids().mapToLong(node -> absences.get(node).since).max().orElse(0);
+    lastRemoved = NodeRanges.NONE;
+    reviewedBy = null;
+  }
+
   /** After time that was not taken, all must be said again. */
   void skip() {
     listeningSince = 0;
@@ -66,37 +96,45 @@ final class CutOffNodes {
 
   void drop(IntPredicate nodes) {
     absences.keySet().removeIf(nodes);
+    announced.removeIf(nodes);
     words.keySet().removeIf(nodes);
   }
 
   /**
    * Takes the announcements of the slice that begins at {@code start}, after the ties have.
    *
+   * @param removed further nodes of which the slice says that their cluster has removed them
    * @return the earliest time from which some node has ceased to count as cut off, or {@link
    *     #NEVER}
    */
   long take(
-      long start, List<Announcement> announcements, IntPredicate isLive, IntPredicate hasEnded) {
+      long start, List<Announcement> announcements, NodeRanges removed, IntPredicate isLive, IntPredicate hasEnded) {
     boolean hasSkipped = listeningSince == 0;
     listeningSince = hasSkipped ? start : listeningSince;
     IntSet silent = noteAnnouncements(start, announcements, isLive);
+    if (!removed.isEmpty() && !removed.equals(lastRemoved)) {
+      lastRemoved = removed;
+      removed.ids().forEach(node -> notePartingFrom(node, 0, /* isRemoved= */ true, silent));
+    }
     long withdrawn = NEVER;
     IntSet returned = new IntOpenHashSet(0);
-    for (var each = absences.int2ObjectEntrySet().iterator(); each.hasNext(); ) {
-      var entry = each.next();
-      int node = entry.getIntKey();
+    for (var each = announced.iterator(); each.hasNext(); ) {
+      int node = each.nextInt();
       if (!silent.contains(node) && !hasEnded.test(node)) {
         withdrawn = Math.min(withdrawn, cutOffAt(node));
         words.putIfAbsent(node, IN_TOUCH);
         returned.add(node);
+        absences.remove(node);
         each.remove();
       }
     }
-    if (silent.isEmpty()) {
+    if (silent.isEmpty() && lasting.isEmpty()) {
       return withdrawn;
     }
     withdrawn = Math.min(withdrawn, review(start, silent, hasEnded));
-    missPartings(silent, node -> hasSkipped, start);
+    if (hasSkipped) {
+      missPartings(silent, node -> true, start);
+    }
     returned.forEach((int node) -> missPartings(silent, ofGroup(node), start));
     for (Announcement hole : announcements) {
       if (hole.kind() == Announcement.Kind.MISSING_PIECES && !silent.contains(hole.node())) {
@@ -108,12 +146,10 @@ final class CutOffNodes {
 
   /** A summary does not say when a node parted, so one that was not heard may have until now. */
   private void missPartings(IntSet silent, IntPredicate concerned, long until) {
-    for (int node : silent) {
-      if (concerned.test(node)) {
-        Absence absence = absences.get(node);
-        absence.lastTouch = Math.max(absence.lastTouch, until);
-      }
-    }
+    IntStream.concat(silent.intStream(), lasting.ids())
+        .filter(concerned)
+        .mapToObj(absences::get)
+        .forEach(absence -> absence.lastTouch = Math.max(absence.lastTouch, until));
   }
 
   private IntPredicate ofGroup(int node) {
@@ -139,17 +175,25 @@ final class CutOffNodes {
           || announcement.kind() == Announcement.Kind.ABSENT) {
         silent.add(node);
         words.remove(node);
+        announced.add(node);
         absences.computeIfAbsent(node, unused -> new Absence(start, announcement.from()));
       }
     }
     for (Announcement announcement : announcements) {
-      if (announcement.kind() == Announcement.Kind.PARTED && silent.contains(announcement.node())) {
-        Absence absence = absences.get(announcement.node());
-        absence.lastTouch = Math.max(absence.lastTouch, announcement.to());
-        absence.removed |= announcement.number() != 0;
+      if (announcement.kind() == Announcement.Kind.PARTED) {
+        notePartingFrom(announcement.node(), announcement.to(), announcement.number() != 0, silent);
       }
     }
     return silent;
+  }
+
+  private void notePartingFrom(int node, long by, boolean isRemoved, IntSet silent) {
+    if (silent.contains(node) || lasting.contains(node)) {
+      Absence absence = absences.get(node);
+      reviewedBy = isRemoved && !absence.removed ? null : reviewedBy;
+      absence.lastTouch = Math.max(absence.lastTouch, by);
+      absence.removed |= isRemoved;
+    }
   }
 
   private long review(long start, IntSet silent, IntPredicate hasEnded) {
@@ -164,8 +208,16 @@ final class CutOffNodes {
         each.remove();
       }
     }
+    boolean hasListenedLong = start - listeningSince >= Coverage.TIES_HEAL;
+    var grounds = new Grounds(new Int2LongOpenHashMap(oldestWord), ties.changes(), hasListenedLong);
+    grounds.oldWords.values().removeIf(word -> word >= lastingSince);
+    IntList due = new IntArrayList(silent);
+    if (!grounds.equals(reviewedBy) || !oldestLastWord.isEmpty()) {
+      reviewedBy = grounds;
+      lasting.ids().forEach(due::add);
+    }
     long withdrawn = NEVER;
-    for (int node : silent) {
+    for (int node : due) {
       Absence absence = absences.get(node);
       long before = cutOffAt(node);
       int group = ties.groupOf(node);
@@ -175,7 +227,7 @@ final class CutOffNodes {
       }
       absence.cutOff =
           absence.removed
-              && start - listeningSince >= Coverage.TIES_HEAL
+              && hasListenedLong
               && oldestWord.getOrDefault(group, NEVER) >= absence.since;
       withdrawn = cutOffAt(node) > before ? Math.min(withdrawn, before) : withdrawn;
     }
@@ -204,6 +256,7 @@ final class CutOffNodes {
       absence.removed = in.int8() != 0;
       absence.cutOff = in.int8() != 0;
       absences.put(node, absence);
+      announced.add(node);
     }
   }
 }

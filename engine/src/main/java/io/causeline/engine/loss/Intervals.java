@@ -62,6 +62,10 @@ public final class Intervals {
     return latest;
   }
 
+  long latestStart() {
+    return endByStart.lastKey();
+  }
+
   /** The start and the end of the last span that has begun by a time. */
   Map.@Nullable Entry<Long, Long> lastBy(long time) {
     return endByStart.floorEntry(time);

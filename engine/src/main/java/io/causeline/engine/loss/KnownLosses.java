@@ -1,5 +1,6 @@
 package io.causeline.engine.loss;
 
+import io.causeline.wire.NodeRanges;
 import io.causeline.report.Outage;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -29,7 +30,10 @@ final class KnownLosses {
   /** The nodes that may run an incarnation whose start was not recorded under its identity. */
   final IntSet withUnseenStarts = new IntOpenHashSet(0);
 
-  /** The nodes of which the last slice lacked a piece. */
+  /** The nodes that the last slice lacked altogether. A checkpoint has them among the next. */
+  NodeRanges silent = NodeRanges.NONE;
+
+  /** The other nodes of which it lacked a piece. */
   final IntSet lacking = new IntOpenHashSet(0);
 
   /** The ledger has these, so no checkpoint does. */
@@ -59,7 +63,9 @@ final class KnownLosses {
     journals.write(out);
     crossings.write(out);
     fates.write(out);
-    for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
+    IntSet allLacking = new IntOpenHashSet(lacking);
+    silent.ids().forEach(allLacking::add);
+    for (IntSet nodes : List.of(allLacking, withUnseenStarts, ableToPersist)) {
       out.varint(nodes.size());
       nodes.forEach((int node) -> out.varint(node));
     }

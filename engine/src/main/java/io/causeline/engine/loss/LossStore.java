@@ -82,7 +82,7 @@ final class LossStore {
     return ofNodes(hidden).ofEach(from, to);
   }
 
-  private NodeLosses ofNodes(Hidden hidden) {
+  NodeLosses ofNodes(Hidden hidden) {
     return Objects.requireNonNull(byNode.get(hidden));
   }
 

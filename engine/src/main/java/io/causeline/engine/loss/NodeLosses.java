@@ -1,5 +1,8 @@
 package io.causeline.engine.loss;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Timing;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -36,8 +39,17 @@ final class NodeLosses {
   private final Hidden hides;
   private final Intervals ofAll = new Intervals();
   private final Int2ObjectMap<OfNode> byNode = new Int2ObjectOpenHashMap<>(0);
+
+  /** All but the {@link #lasting}. */
   private final List<OfNode> all = new ArrayList<>();
+
   private boolean sorted = true;
+
+  /** Their latest losses all go on to one time, which their own {@code times} may lack. */
+  private final List<OfNode> lasting = new ArrayList<>(0);
+
+  private NodeRanges lastingNodes = NodeRanges.NONE;
+  private long lastingThrough;
 
   NodeLosses(Hidden hides) {
     this.hides = hides;
@@ -57,6 +69,52 @@ final class NodeLosses {
     return isNew;
   }
 
+  /** The latest loss of each of these nodes will grow with {@link #prolong}, and no other's. */
+  void setLasting(NodeRanges nodes) {
+    if (nodes.equals(lastingNodes)) {
+      return;
+    }
+    lasting.forEach(this::times);
+    all.addAll(lasting);
+    lasting.clear();
+    nodes.ids().mapToObj(this::of).forEach(lasting::add);
+    all.removeIf(own -> nodes.contains(own.node));
+    // Of losses that end together, the one that began last is the likeliest to blame.
+    lasting.sort(Comparator.comparingLong(own -> -own.times.latestStart()));
+    sorted = false;
+    lastingNodes = nodes;
+    lastingThrough = 0;
+  }
+
+  void prolong(long from, long to) {
+    ofAll.add(from, to);
+    lastingThrough = Math.max(lastingThrough, to);
+  }
+
+  private Intervals times(OfNode own) {
+    if (own.times.latest() < lastingThrough && lastingNodes.contains(own.node)) {
+      own.times.add(own.times.latest(), lastingThrough);
+    }
+    return own.times;
+  }
+
+  /** Whether one of the nodes with a loss in or after this time passes a test. */
+  private boolean any(long from, Predicate<OfNode> test) {
+    for (OfNode own : latestFirst()) {
+      if (own.times.latest() < from) {
+        break;
+      } else if (test.test(own)) {
+        return true;
+      }
+    }
+    for (OfNode own : lasting) {
+      if (times(own).latest() >= from && test.test(own)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Loss lossOf(int node, Map.Entry<Long, Long> span) {
     Map.Entry<Long, LossCause.Kind> kind = of(node).causes.floorEntry(span.getValue());
     LossCause cause = kind == null ? null : LossCause.of(kind.getValue(), "");
@@ -69,11 +127,11 @@ final class NodeLosses {
     }
     ofAll.add(from, to);
     sorted = false;
-    return of(node).times.add(from, to);
+    return times(of(node)).add(from, to);
   }
 
   private void makeRoom(long now) {
-    for (int at = all.size() - 1; at >= 0 && all.size() >= NODES_MAX; at--) {
+    for (int at = all.size() - 1; at >= 0 && all.size() + lasting.size() >= NODES_MAX; at--) {
       OfNode oldest = latestFirst().get(at);
       if (oldest.times.latest() > now - LASTING_MICROS) {
         break;
@@ -95,7 +153,7 @@ final class NodeLosses {
     return own;
   }
 
-  /** So that a question about recent times reads few. Each silent node adds to every slice. */
+  /** So that a question about recent times reads few. */
   private List<OfNode> latestFirst() {
     if (!sorted) {
       all.sort(Comparator.comparingLong(own -> -own.times.latest()));
@@ -117,27 +175,22 @@ final class NodeLosses {
   }
 
   boolean overlaps(long from, long to, IntPredicate nodes) {
-    for (OfNode own : latestFirst()) {
-      if (own.times.latest() < from) {
-        break;
-      } else if (own.times.overlaps(from, to) && nodes.test(own.node)) {
-        return true;
-      }
-    }
-    return false;
+    return any(from, own -> own.times.overlaps(from, to) && nodes.test(own.node));
   }
 
   @Nullable Loss latest(long from, long to, BiPredicate<Integer, Long> nodeAndStart) {
     Loss latest = null;
     long after = from;
-    for (OfNode own : latestFirst()) {
-      if (own.times.latest() < after) {
-        break;
-      }
-      Map.Entry<Long, Long> span = own.times.lastBy(to);
-      if (span != null && span.getValue() >= after && nodeAndStart.test(own.node, span.getKey())) {
-        latest = lossOf(own.node, span);
-        after = span.getValue() + 1;
+    for (List<OfNode> some : List.of(latestFirst(), lasting)) {
+      for (OfNode own : some) {
+        if (times(own).latest() < after) {
+          break;
+        }
+        Map.Entry<Long, Long> span = own.times.lastBy(to);
+        if (span != null && span.getValue() >= after && nodeAndStart.test(own.node, span.getKey())) {
+          latest = lossOf(own.node, span);
+          after = span.getValue() + 1;
+        }
       }
     }
     return latest;
@@ -158,22 +211,22 @@ final class NodeLosses {
 
   List<Loss> ofEach(long from, long to) {
     List<Loss> losses = new ArrayList<>();
-    for (OfNode own : latestFirst()) {
-      if (own.times.latest() < from) {
-        break;
-      }
-      Map.Entry<Long, Long> span = own.times.lastBy(to);
-      if (span != null && span.getValue() >= from) {
-        losses.add(lossOf(own.node, span));
-      }
-    }
+    any(
+        from,
+        own -> {
+          Map.Entry<Long, Long> span = own.times.lastBy(to);
+          if (span != null && span.getValue() >= from) {
+            losses.add(lossOf(own.node, span));
+          }
+          return false;
+        });
     return losses;
   }
 
   void write(ByteWriter out) {
     out.varint(byNode.size());
-    for (OfNode own : latestFirst()) {
-      own.times.write(out.signed(own.node));
+    for (OfNode own : Stream.concat(lasting.stream(), latestFirst().stream()).toList()) {
+      times(own).write(out.signed(own.node));
       out.varint(own.causes.size());
       own.causes.forEach((from, kind) -> out.varint(from).varint(kind.ordinal()));
     }

@@ -14,9 +14,18 @@ final class TiedNodes {
   /** A node that has not said what its ties are may have any. */
   private final IntSet spoken = new IntOpenHashSet(0);
 
+  private long changes;
+
   /** Returns whether two groups have become one. */
   boolean tie(int one, int other) {
-    return groups.tie(one, other);
+    boolean joins = groups.tie(one, other);
+    changes += joins ? 1 : 0;
+    return joins;
+  }
+
+  /** It grows whenever a node's group may have changed. */
+  long changes() {
+    return changes;
   }
 
   void noteSpoken(int node) {
@@ -43,6 +52,7 @@ final class TiedNodes {
   void drop(IntPredicate nodes) {
     doubt(nodes);
     groups.drop(nodes);
+    changes++;
   }
 
   void write(ByteWriter out) {

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.wire.NodeRanges;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
@@ -17,10 +18,14 @@ public final class NodesById {
   private List<Outage> outages = List.of();
   private long firstJoin = Long.MAX_VALUE;
 
+  /** The last set of nodes that {@link #areSilent} in this roster. Any thread may change it. */
+  private volatile NodeRanges silent = NodeRanges.NONE;
+
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
   public void set(List<NodeState> roster) {
     if (roster != nodes) {
       nodes = roster;
+      silent = NodeRanges.NONE;
       byId.clear();
       roster.forEach(node -> byId.put(node.id(), node));
       firstJoin =
@@ -49,6 +54,16 @@ public final class NodesById {
 
   public @Nullable NodeState get(int id) {
     return byId.get(id);
+  }
+
+  /** It is quick if it was last asked about the same nodes. */
+  public boolean areSilent(NodeRanges some) {
+    if (!some.equals(silent)
+        && !some.ids().mapToObj(byId::get).allMatch(it -> it != null && it.status() == NodeState.Status.SILENT)) {
+      return false;
+    }
+    silent = some;
+    return true;
   }
 
   public String nameOf(int id) {

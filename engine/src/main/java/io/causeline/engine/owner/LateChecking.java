@@ -1,6 +1,7 @@
 package io.causeline.engine.owner;
 
 import static io.causeline.engine.owner.late.Debts.CALM_MICROS;
+import io.causeline.wire.NodeRanges;
 import java.util.function.Predicate;
 import java.util.Objects;
 import java.util.Set;
@@ -114,6 +115,14 @@ final class LateChecking {
     Outline outline = delivery.outline;
     Debts debts = partition.debts;
     long until = Slices.lastMicro(outline.extent().lastSlice());
+    NodeRanges silent = outline.silences().nodes();
+    if (!debts.waitsForAll(silent)) {
+      for (Announcement hole : outline.silences().holes(outline.extent())) {
+        if (mayStillCome(hole)) {
+          noteHole(partition, hole.node(), until);
+        }
+      }
+    }
     for (Announcement announcement : outline.announcements()) {
       if (announcement.kind() == Announcement.Kind.MISSING_PIECES && mayStillCome(announcement)) {
         noteHole(partition, announcement.node(), until);

@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.protocol.Silences;
+import java.util.ArrayList;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.loss.ClockErrors;
@@ -109,22 +111,35 @@ final class LossNotes {
     coverage.nodeClocks.add(
         Math.max(Slices.lastMicro(outline.extent().lastSlice()), outline.extent().latest()),
         outline.clockErrors());
+    Silences silences = outline.silences();
+    boolean areStillSilent = roster.areSilent(silences.nodes());
+    List<Announcement> announcements = outline.announcements();
+    boolean goOn = areStillSilent && !hasJustSkipped && silences.nodes().equals(coverage.silent());
+    if (!goOn) {
+      coverage.endSilences();
+      announcements = new ArrayList<>(silences.holes(outline.extent()));
+      announcements.addAll(outline.announcements());
+    }
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
     if (latestEarlier >= start) {
-      noteOverhang(outline, start, latestEarlier);
+      noteOverhang(announcements, start, latestEarlier);
     }
     hasJustSkipped = false;
     beginsBlind = false;
     coverage.lacking().clear();
-    for (Announcement announcement : outline.announcements()) {
+    for (Announcement announcement : announcements) {
       coverage.add(announcement);
       if (announcement.kind() == Announcement.Kind.MISSING_PIECES) {
         coverage.lacking().add(announcement.node());
       }
     }
+    coverage.prolongSilences(start, Slices.lastMicro(outline.extent().lastSlice()));
     coverage.followRemovals(
-        start, outline.announcements(), this::isLive, node -> hasEnded(node, start));
+        start, announcements, silences.removed(), this::isLive, node -> hasEnded(node, start));
+    if (!goOn && areStillSilent) {
+      coverage.beginSilences(silences.nodes());
+    }
     if (start - tiesTidiedAt > TIDY_TIES_EVERY) {
       tiesTidiedAt = start;
       coverage.dropTies(node -> roster.get(node) == null && hasEnded(node, start));
@@ -143,7 +158,7 @@ final class LossNotes {
         : roster.all().stream().anyMatch(other -> other.id() > node);
   }
 
-  private void noteOverhang(Outline outline, long start, long end) {
+  private void noteOverhang(List<Announcement> announcements, long start, long end) {
     LossCause cause = hasJustSkipped ? LossCause.SKIPPED : OVERHANG_MISSING;
     boolean lost = beginsBlind || hasJustSkipped;
     if (lost) {
@@ -151,7 +166,7 @@ final class LossNotes {
       scope.coverage.add(Announcement.of(Announcement.Kind.LOST_STEPS, 0, start, end, cause));
     }
     for (int node : scope.coverage.lacking()) {
-      if (isBack(node, outline, start)) {
+      if (isBack(node, announcements, start)) {
         scope.coverage.add(Announcement.of(Announcement.Kind.LOST_EVENTS, node, start, end, cause));
         lost = true;
       }
@@ -162,9 +177,9 @@ final class LossNotes {
   }
 
   /** Whether a node's hole ends here. Its gap may not reach as far as its unread pieces do. */
-  private boolean isBack(int node, Outline outline, long start) {
+  private boolean isBack(int node, List<Announcement> announcements, long start) {
     return roster.endedAt(node) >= start
-        && outline.announcements().stream()
+        && announcements.stream()
             .noneMatch(
                 announcement ->
                     announcement.kind() == Announcement.Kind.MISSING_PIECES

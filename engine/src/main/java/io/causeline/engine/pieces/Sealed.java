@@ -1,5 +1,6 @@
 package io.causeline.engine.pieces;
 
+import io.causeline.wire.NodeRanges;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -10,10 +11,11 @@ import java.util.List;
  * All that a slice will be linked from.
  *
  * @param pieces by node and number
- * @param holes the times of the nodes whose pieces are not all here
+ * @param holes the times of the nodes whose pieces are not all here, but for the {@code silent}
  * @param foretold the losses that bear on its time, and that a piece of another slice declares
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
- * @param rosterTime that of the roster by which it has its holes; 0 if it has none
+ * @param rosterTime that of the roster by which it lacks some nodes; 0 if it lacks none
+ * @param silent the nodes that were silent all through it
  * @param endedUnheard the nodes that were ended before it by somebody's word, in a silence, and
  *     when
  */
@@ -24,6 +26,7 @@ public record Sealed(
     List<Announcement> foretold,
     long changes,
     long rosterTime,
+    NodeRanges silent,
     Int2LongMap endedUnheard) {
   public Sealed(
       Extent extent,
@@ -31,6 +34,6 @@ public record Sealed(
       List<Announcement> holes,
       List<Announcement> foretold,
       long changes) {
-    this(extent, pieces, holes, foretold, changes, 0, Int2LongMaps.EMPTY_MAP);
+    this(extent, pieces, holes, foretold, changes, 0, NodeRanges.NONE, Int2LongMaps.EMPTY_MAP);
   }
 }

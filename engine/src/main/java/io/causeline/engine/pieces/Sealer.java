@@ -1,5 +1,7 @@
 package io.causeline.engine.pieces;
 
+import java.util.stream.IntStream;
+import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Announcement;
@@ -91,7 +93,13 @@ public final class Sealer {
       return null;
     }
     List<Announcement> holes = new ArrayList<>();
+    IntStream.Builder silent = IntStream.builder();
+    IntSet present = missing.isEmpty() ? IntSet.of() : nodesOf(pieces);
     for (NodeState node : missing) {
+      if (wasSilentBefore(node, slice) && !present.contains(node.id())) {
+        silent.add(node.id());
+        continue;
+      }
       long from = Math.max(node.joinedAt(), Slices.firstMicro(slice));
       long to = Math.max(Slices.lastMicro(lastSlice), latestOfIncomplete.get(node.id()));
       if (isSilentIn(node, slice) && hasAllUpToSilence(node, slice)) {
@@ -103,7 +111,7 @@ public final class Sealer {
           Announcement.of(
               Announcement.Kind.MISSING_PIECES, node.id(), from, to, LossCause.DID_NOT_ARRIVE));
     }
-    IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Announcement::node));
+    IntList lacking = IntImmutableList.toList(missing.stream().mapToInt(NodeState::id));
     for (Piece piece : pieces) {
       BatchHeader header = piece.header();
       if (isMisdated(header) && header.opensSlice() && header.lastSliceCovered() >= slice) {
@@ -118,6 +126,7 @@ public final class Sealer {
         foretold,
         changes,
         missing.isEmpty() ? 0 : situation.rosterTime(),
+        NodeRanges.of(silent.build()),
         endedUnheard);
   }
 
@@ -207,8 +216,7 @@ public final class Sealer {
   }
 
   private boolean mayGoWithout(List<NodeState> missing, long slice, long now) {
-    if (missing.stream()
-        .allMatch(node -> isSilentIn(node, slice) && node.since() < Slices.firstMicro(slice))) {
+    if (missing.stream().allMatch(node -> wasSilentBefore(node, slice))) {
       return true;
     }
     long age = now - Slices.lastMicro(slice);
@@ -224,6 +232,14 @@ public final class Sealer {
     }
     BatchHeader newest = index.newest(node.id());
     return newest != null && newest.watermark() >= Slices.lastMicro(slice) + Timing.AGENT_RESENDS;
+  }
+
+  private static IntSet nodesOf(List<Piece> pieces) {
+    return IntOpenHashSet.toSet(pieces.stream().mapToInt(piece -> piece.header().node()));
+  }
+
+  private static boolean wasSilentBefore(NodeState node, long slice) {
+    return node.status() == NodeState.Status.SILENT && node.since() < Slices.firstMicro(slice);
   }
 
   private static boolean isSilentIn(NodeState node, long slice) {

@@ -2,6 +2,7 @@ package io.causeline.engine.gap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.order.NodesById;
@@ -48,7 +49,7 @@ class GapBookTest {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
         extent,
-        1, 0,
+        1, Silences.NONE,
         StatedErrors.NONE,
         Long.MAX_VALUE,
         announcements,

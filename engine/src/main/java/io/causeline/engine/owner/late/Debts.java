@@ -2,6 +2,7 @@ package io.causeline.engine.owner.late;
 
 import static java.util.Comparator.comparingLong;
 
+import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.late.Debt.State;
 import io.causeline.engine.state.KeptBytes;
@@ -47,6 +48,8 @@ public final class Debts {
 
   private final List<Debt> others = new ArrayList<>(0);
 
+  private NodeRanges knownWaiting = NodeRanges.NONE;
+
   public boolean isEmpty() {
     return snapshots.isEmpty();
   }
@@ -74,6 +77,15 @@ public final class Debts {
 
   public boolean waitsFor(int node) {
     return waiting.containsKey(node);
+  }
+
+  /** It is quick if it was last asked about the same nodes. */
+  public boolean waitsForAll(NodeRanges nodes) {
+    if (!nodes.equals(knownWaiting) && !nodes.ids().allMatch(this::waitsFor)) {
+      return false;
+    }
+    knownWaiting = nodes;
+    return true;
   }
 
   public boolean waitsForAny() {
@@ -179,6 +191,7 @@ public final class Debts {
     List<Debt> over = waiting.values().stream().filter(debt -> isOver.test(debt.node)).toList();
     for (Debt debt : over) {
       waiting.remove(debt.node);
+      knownWaiting = NodeRanges.NONE;
       debt.until = Math.max(debt.until, frontier);
       makeDue(debt);
     }
@@ -287,6 +300,7 @@ public final class Debts {
   private void clear() {
     snapshots.clear();
     waiting.clear();
+    knownWaiting = NodeRanges.NONE;
     arriving.clear();
     others.clear();
   }

@@ -49,6 +49,7 @@ final class Announcements {
   /** By node: the worst that its pieces state. */
   final Int2IntMap clockErrors = new Int2IntOpenHashMap();
 
+  final TieAnnouncements ties = new TieAnnouncements();
   final JournalAnnouncements journals = new JournalAnnouncements();
   final CrossingAnnouncements crossings = new CrossingAnnouncements(this);
 
@@ -58,7 +59,6 @@ final class Announcements {
   private final Int2LongOpenHashMap stoodStillByNode = new Int2LongOpenHashMap(0);
   private final Span stoodStill = new Span();
   private final LongArrayList unknownCauses = new LongArrayList();
-  private final TieAnnouncements ties = new TieAnnouncements();
 
   /** Of the unknown pasts that have dates: the latest, and the first record that names one. */
   private long latestDate;

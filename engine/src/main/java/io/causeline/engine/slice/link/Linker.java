@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -115,6 +116,7 @@ public final class Linker {
     boolean archives =
         withCells && plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
     IntList lacking = new IntArrayList(sealed.extent().lacking());
+    announcements.ties.addSilent(sealed.silent());
     sealed.holes().forEach(announcements::add);
     sealed.foretold().forEach(announcements::add);
     for (Piece piece : sealed.pieces()) {
@@ -413,7 +415,7 @@ public final class Linker {
     new Outline(
             extent,
             plan.edition().version(),
-            slice.rosterTime(),
+            new Silences(slice.rosterTime(), slice.silent(), announcements.ties.removedSilent()),
             StatedErrors.of(announcements.clockErrors),
             retentionMicros,
             announcements.all(),

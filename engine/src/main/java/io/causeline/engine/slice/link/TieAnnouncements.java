@@ -26,7 +26,18 @@ final class TieAnnouncements {
 
   private final Int2LongMap partedBy = new Int2LongLinkedOpenHashMap(0);
   private final IntSet removed = new IntOpenHashSet(0);
+  private NodeRanges silent = NodeRanges.NONE;
   private long tiedAt = Long.MAX_VALUE;
+
+  /** Takes the missing nodes that have no announcement of their own. */
+  void addSilent(NodeRanges nodes) {
+    silent = nodes;
+    nodes.ids().forEach(missing::add);
+  }
+
+  NodeRanges removedSilent() {
+    return NodeRanges.of(removed.intStream().filter(silent::contains));
+  }
 
   void add(BatchHeader header, Notice notice) {
     int node = header.node();
@@ -86,6 +97,7 @@ final class TieAnnouncements {
     for (int node : groups.followers()) {
       all.add(announcement(Announcement.Kind.TIED, node, tiedAt, groups.of(node)));
     }
+    partedBy.int2LongEntrySet().removeIf(it -> it.getLongValue() == 0 && silent.contains(it.getIntKey()));
     for (int peer : partedBy.keySet()) {
       all.add(
           announcement(
