@@ -33,7 +33,7 @@ public final class Joins {
                         Times.instant(since(node, rule.getValue()) - skew),
                         Times.instant(node.joinedAt() + skew),
                         node.name()
-                            + " joined while checking was put aside, and may have run unheard before",
+                            + " joined while checking was behind, and may have run unheard before",
                         List.of(node.name()),
                         null,
                         null,
