@@ -185,6 +185,19 @@ tests:
     alert_rule_test:
       - {eval_time: 4m, alertname: CauselineNotChecking, exp_alerts: []}
 
+  - name: a backlog that lasts a minute warns
+    interval: 15s
+    input_series:
+      - {series: 'causeline_monitor_work_lag_seconds{instance="a"}', values: "1x4 20x1 1x4 20x8 1x8"}
+    alert_rule_test:
+      - {eval_time: 90s, alertname: CauselineOverloaded, exp_alerts: []}
+      - eval_time: 270s
+        alertname: CauselineOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The monitors cannot keep pace, so reports come late or not at all. See: causeline gaps"}
+      - {eval_time: 6m, alertname: CauselineOverloaded, exp_alerts: []}
+
   - name: a skip warns
     interval: 15s
     input_series:
@@ -195,7 +208,7 @@ tests:
         alertname: CauselineOverloaded
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The monitors are giving up checking to keep pace. See: causeline gaps"}
+            exp_annotations: {summary: "The monitors cannot keep pace, so reports come late or not at all. See: causeline gaps"}
       - {eval_time: 9m, alertname: CauselineOverloaded, exp_alerts: []}
 
   - name: a violation that rests on an assumption warns, and a plain one after it pages

@@ -140,12 +140,13 @@ groups:
         annotations:
           summary: "Violations are not being reported in time. See: causeline status"
 
-      # What is skipped need not show as an open gap, or among the unchecked triggers.
       - alert: CauselineOverloaded
-        expr: max by (job) (increase(causeline_monitor_skips_total[5m])) > 0
+        expr: >-
+          max by (job) (min_over_time(causeline_monitor_work_lag_seconds[1m])) > 7.5
+          or max by (job) (increase(causeline_monitor_skips_total[5m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The monitors are giving up checking to keep pace. See: causeline gaps"
+          summary: "The monitors cannot keep pace, so reports come late or not at all. See: causeline gaps"
 
       - alert: CauselineOpenGap
         expr: max by (job) (causeline_open_gaps unless on (job, instance) causeline:out_of_touch) > 0

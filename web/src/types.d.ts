@@ -129,7 +129,14 @@ interface RuleFile {
 interface RuleStatus {
   since: string;
   name: string;
-  counts: { triggers: number; held: number; violated: number; unchecked: number; errors: string[] };
+  counts: {
+    triggers: number;
+    held: number;
+    violated: number;
+    unchecked: number;
+    errors: string[];
+    inexact?: boolean;
+  };
   neverMatched: string[];
   deletedThrough?: string;
 }

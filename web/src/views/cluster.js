@@ -56,6 +56,8 @@ function drawRules({ rules, off, neverRules }) {
       {},
       offBadge(off, "rule", name),
       ...counts.errors.map((error) => html("div", {}, badge("error", "bad"), error)),
+      counts.inexact &&
+        html("div", {}, badge("inexact", "plain"), "Records or state were lost uncounted"),
       ...(neverRules.includes(name) ? [] : neverMatched).map((it) =>
         html("div", {}, badge("never matched", "plain"), html("code", {}, it)),
       ),

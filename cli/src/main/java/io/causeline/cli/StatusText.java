@@ -171,6 +171,9 @@ final class StatusText {
     lines.add("\nRules, version " + status.rulesVersion() + "\n" + table);
     for (Status.Rule rule : status.rules()) {
       rule.counts().errors().forEach(error -> say("  " + rule.name() + ": ERROR: " + error));
+      if (rule.counts().inexact()) {
+        say("  " + rule.name() + ": its counts are inexact, since records or state were lost");
+      }
       if (!status.nodes().isEmpty() && !status.neverRules().contains(rule.name())) {
         rule.neverMatched().forEach(it -> say("  " + rule.name() + ": never matched: " + it));
       }

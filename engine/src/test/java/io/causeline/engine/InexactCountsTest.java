@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -13,8 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** The open finds in which a rule's count of triggers is not the run's. No verdict is wrong. */
-@EnabledIfSystemProperty(named = "open", matches = "true")
+/** A rule's count of triggers is the run's, or says that it may not be. */
 class InexactCountsTest {
   private static final String RULE =
       "rule r { when Dock sends Release(shipment: s)"
@@ -22,7 +23,7 @@ class InexactCountsTest {
 
   /** noted-31. */
   @Test
-  void aPartitionThatLosesAllItsCheckpointsHasCountedWhatItChecked() throws RuleException {
+  void aPartitionThatLosesAllItsCheckpointsMarksTheCounts() throws RuleException {
     Scene scene = new Scene(RULE);
     Entity dock = scene.east.start("Dock", 1);
     int sent = 0;
@@ -30,21 +31,33 @@ class InexactCountsTest {
       dock.wakes().sends(new Release(7));
       scene.pass(ofMillis(100));
     }
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.pass(ofMillis(100));
+    assertThat(scene.counts("r").inexact()).isFalse();
+
     scene.adopt(Keys.partition("r", List.of(7L)), List.of());
     scene.pass(ofSeconds(10));
 
-    assertThat(scene.counts("r").triggers()).isEqualTo(sent);
+    assertThat(scene.counts("r").inexact()).isTrue();
+    assertThat(scene.counts("r").triggers()).isBetween(sent - 50L, (long) sent);
   }
 
   /** load-3-unread. */
-  @Test
-  void timeThatIsNeverReadHasItsTriggersCounted() throws RuleException {
+  @ParameterizedTest(name = "the log drops it: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBacklogHasItsTriggersCountedOrTheCountsMarked(boolean dropped) throws RuleException {
     Scene scene = new Scene(RULE);
     scene.pass(ofSeconds(2));
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
-    scene.skip(ofMinutes(15));
+    if (dropped) {
+      scene.skip(ofMinutes(4));
+    } else {
+      scene.fallBehind(ofMinutes(4));
+    }
     scene.pass(ofSeconds(10));
 
-    assertThat(scene.counts("r").triggers()).isOne();
+    assertThat(scene.counts("r").inexact()).isEqualTo(dropped);
+    assertThat(scene.counts("r").triggers()).isEqualTo(dropped ? 0 : 1);
   }
 }

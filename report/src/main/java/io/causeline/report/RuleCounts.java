@@ -1,5 +1,6 @@
 package io.causeline.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  * @param errors problems that only the running system shows, such as a field that a class lacks
  * @param assumed those of {@code violated} whose report takes something on trust
  * @param suspected those of {@code unchecked} that were shown as suspects
+ * @param inexact whether the counts may lack triggers that the monitors had, or have some twice
  */
 public record RuleCounts(
     long triggers,
@@ -18,8 +20,25 @@ public record RuleCounts(
     List<String> matched,
     List<String> errors,
     long assumed,
-    long suspected) {
+    long suspected,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inexact) {
   public static final RuleCounts NONE = new RuleCounts(0, 0, 0, 0, List.of(), List.of());
+
+  /** Adding this marks counts as inexact. */
+  public static final RuleCounts INEXACT = new RuleCounts(0, 0, 0, 0, List.of(), List.of(), 0, 0, true);
+
+  /** Counts that are exact. */
+  public RuleCounts(
+      long triggers,
+      long held,
+      long violated,
+      long unchecked,
+      List<String> matched,
+      List<String> errors,
+      long assumed,
+      long suspected) {
+    this(triggers, held, violated, unchecked, matched, errors, assumed, suspected, false);
+  }
 
   /** Counts in which no report takes anything on trust. */
   public RuleCounts(
@@ -53,7 +72,8 @@ public record RuleCounts(
         matched,
         errors,
         Math.max(assumed, leastAssumed),
-        suspected);
+        suspected,
+        inexact);
   }
 
   RuleCounts negated() {
@@ -70,6 +90,7 @@ public record RuleCounts(
         Report.union(matched, more.matched),
         Report.union(errors, more.errors),
         assumed + more.assumed,
-        suspected + more.suspected);
+        suspected + more.suspected,
+        inexact || more.inexact);
   }
 }

@@ -122,7 +122,7 @@ public final class GapBook {
     }
   }
 
-  /** Takes a time that is put aside, in which nodes may have joined. */
+  /** Takes a time that is skipped, in which nodes may have joined. */
   public void addUnreadJoins(long from, long to) {
     for (NodeState node : roster.all()) {
       if (Joins.mayBeUnread(node, from) && node.joinedAt() <= to) {

@@ -106,7 +106,7 @@ final class Suspicion {
         : 0;
   }
 
-  /** Whether time that was put aside or forgotten long after a loss is the likelier reason. */
+  /** Whether time that was skipped or forgotten long after a loss is the likelier reason. */
   boolean isOutdated(@Nullable Loss culprit, Trial trial) {
     return culprit != null
         && culprit.to() < trial.clock - Timing.PROMISE

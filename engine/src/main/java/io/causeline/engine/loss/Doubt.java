@@ -38,7 +38,7 @@ public enum Doubt {
   COSTLY(Cause.COSTLY_RULE, "the rule takes more than its share of the work, and checking is late"),
   UNSEEN_WRITE(
       Cause.UNMONITORED_WRITER,
-      "a recovered event's write was put aside or lost, or made by a JVM with no agent"),
+      "a recovered event's write was lost, or made by a JVM with no agent"),
   UNDECIDED(
       Cause.UNDECIDED,
       "the verdict rests on a handler or a set-up that is still running, or on a write that is not yet confirmed"),

@@ -23,6 +23,9 @@ import java.util.Map;
  * get new gaps, which stand until the new owner's own late pass has found them again.
  */
 final class LostLatePass {
+  private static final LossCause LOST =
+      LossCause.of(LossCause.Kind.SKIPPED, "a takeover may have lost what late checking had found");
+
   private LostLatePass() {}
 
   /** Call it for a partition that was adopted just now. */
@@ -39,7 +42,7 @@ final class LostLatePass {
           .filter(gap -> proof.leftUnder(gap, partition).orElse(1) > 0)
           .forEach(gap -> gaps.addAnew(gap, number, situation));
       if (base.gaps.isFull()) {
-        var all = new Unjudged(0, partition.restoredThrough, List.of(), LossCause.SKIPPED);
+        var all = new Unjudged(0, partition.restoredThrough, List.of(), LOST);
         gaps.add(all, number, partition.covered, situation.openSince());
       }
     }

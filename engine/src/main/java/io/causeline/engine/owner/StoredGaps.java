@@ -85,7 +85,7 @@ public final class StoredGaps {
       return proof.leftUnder(gap, partition);
     } else if (from > partition.adoptedAt) {
       return OptionalLong.empty();
-    } else if (gap.cause() == Cause.NODE_SILENT) {
+    } else if (gap.cause() == Cause.SKIPPED || gap.cause() == Cause.NODE_SILENT) {
       return proof.leftUnder(gap, partition);
     } else if (!PASSING.contains(gap.cause())
         || partition.debts.waitsForAny()) {

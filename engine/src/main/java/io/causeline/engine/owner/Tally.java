@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Gathers the matched patterns and the errors that a monitor has yet to say, by rule. */
+/** Gathers the matched patterns, the errors and the inexact counts that a monitor has yet to say, by rule. */
 final class Tally {
   private final Plan plan;
   private final Set<String> said = new HashSet<>();
@@ -67,6 +67,15 @@ final class Tally {
             add(rule.name(), new RuleCounts(0, 0, 0, 0, List.of(), List.of(error)));
           }
         }
+      }
+    }
+  }
+
+  /** Says that the triggers up to this time may not all have been counted, or not just once. */
+  void loseCountThrough(long time) {
+    for (InstalledRule rule : plan.edition().rules()) {
+      if (rule.installedAt() <= time) {
+        add(rule.rule().name(), RuleCounts.INEXACT);
       }
     }
   }
