@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends each request to whichever monitor answers, and stays with that one while it does. */
 final class Connection {
   static final String READY = "/api/v1/ready";
+  static final String STREAM_READY = "/api/v1/stream/ready";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long RETRY_MILLIS = 150;
 
@@ -87,6 +88,7 @@ final class Connection {
   /** Opens a stream, which ends if it is silent for as long as its start may take. */
   EventStream open(String path, Duration timeout, Duration patience) {
     return retrying(
+        STREAM_READY,
         timeout,
         patience,
         (monitor, limit) -> {
@@ -108,11 +110,16 @@ final class Connection {
 
   /** Makes attempts, each at one monitor and with a time limit for each of its requests. */
   <T> T retrying(Duration timeout, Duration patience, BiFunction<URI, Duration, T> request) {
+    return retrying(READY, timeout, patience, request);
+  }
+
+  private <T> T retrying(
+      String probe, Duration timeout, Duration patience, BiFunction<URI, Duration, T> request) {
     long deadline = System.nanoTime() + patience.toNanos();
     for (int attempt = 1; ; attempt++) {
       try {
         // A slow answer gets longer each time, or a large one might never arrive.
-        return request.apply(liveMonitor(), timeout.multipliedBy(Math.min(attempt, 3)));
+        return request.apply(liveMonitor(probe), timeout.multipliedBy(Math.min(attempt, 3)));
       } catch (Refusal refusal) {
         if (!refusal.isUnavailable()) {
           throw refusal;
@@ -128,9 +135,13 @@ final class Connection {
 
   /** A monitor that is up and current. */
   URI liveMonitor() {
+    return liveMonitor(READY);
+  }
+
+  private URI liveMonitor(String probe) {
     URI monitor = chosen;
     if (monitor == null) {
-      monitor = firstToAnswer(READY);
+      monitor = firstToAnswer(probe);
       chosen = monitor;
     }
     return monitor;

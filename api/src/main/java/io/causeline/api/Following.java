@@ -46,13 +46,30 @@ final class Following {
     lineage = Feed.lineageOf(backend.ledger().view());
   }
 
+  /** Returns once this monitor is current, or has the overdue gap to show though it is not. */
+  static void awaitSomethingToGive(Backend backend) {
+    try {
+      backend.ledger().archive().proven(() -> requireNoneUnstored(backend));
+    } catch (UnavailableException stalled) {
+      if (backend.overdueGaps(0).isEmpty()) {
+        throw stalled;
+      }
+    }
+  }
+
+  private static void requireNoneUnstored(Backend backend) {
+    if (!backend.overdueGaps(Long.MAX_VALUE).isEmpty()) {
+      throw new UnavailableException("the ledger has yet to store a gap");
+    }
+  }
+
   /** Answers with one page, once there is a change or the wait is over. */
   void answerWithPage(Duration wait, int limit) throws Exception {
     // A reader that will wait anyway needs no entry of its own for the proof.
     boolean idle = backend.ledger().view().sequence() <= after;
     Feed open;
     try {
-      open = open(idle ? backend.ledger().archiveFromNow() : archive(), this::requireNoneUnstored);
+      open = open(idle ? backend.ledger().archiveFromNow() : archive(), this::interruptForOverdue);
       open.await(wait);
     } catch (UnavailableException stalled) {
       List<Change> parts =
@@ -118,12 +135,16 @@ final class Following {
   }
 
   private List<Gap> overdue(long position) {
-    return Query.kinds(http).contains(Written.Kind.GAP) ? backend.overdueGaps(position) : List.of();
+    return wantsGaps() ? backend.overdueGaps(position) : List.of();
   }
 
-  private void requireNoneUnstored() {
-    if (!overdue(Long.MAX_VALUE).isEmpty()) {
-      throw new UnavailableException("the ledger has yet to store a gap");
+  private boolean wantsGaps() {
+    return Query.kinds(http).contains(Written.Kind.GAP);
+  }
+
+  private void interruptForOverdue() {
+    if (wantsGaps()) {
+      requireNoneUnstored(backend);
     }
   }
 

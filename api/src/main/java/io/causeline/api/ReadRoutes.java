@@ -61,6 +61,7 @@ final class ReadRoutes {
     routes.get("/api/v1/changes", this::changes);
     routes.get("/api/v1/changes/reports", turns.inTurn(this::reportChanges));
     routes.get("/api/v1/stream", this::stream);
+    routes.get(Connection.STREAM_READY, http -> Following.awaitSomethingToGive(backend));
     routes.get(
         "/api/v1/groups", turns.inTurn(http -> http.json(archive().groupsOf(Query.search(http)))));
     routes.get("/api/v1/reports", turns.inTurn(this::reports));

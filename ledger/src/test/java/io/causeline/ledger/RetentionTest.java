@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -108,10 +109,11 @@ class RetentionTest {
       ledger.retain(new Retention(0, 0, HOUR_SECONDS, HOUR_SECONDS)).get();
 
       passTo(ledger, START + (HOUR_SECONDS + 1) * 1_000_000);
-      // The leap in time is an outage, which adds a gap.
-      cluster.await("a gap goes", () -> ledger.view().gaps() == 3);
+      // The leap in time is an outage, which adds a gap. So does checking, which never moves.
+      cluster.await("a gap goes", () -> ledger.view().gaps() == 4);
       assertThat(ledger.archive().gapsAfter(0, 9))
           .map(StoredFindings.Change::value)
+          .filteredOn(gap -> gap.cause() != Cause.BEHIND)
           .startsWith(open, recent)
           .hasSize(3)
           .last()

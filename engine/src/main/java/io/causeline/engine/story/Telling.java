@@ -1,5 +1,6 @@
 package io.causeline.engine.story;
 
+import io.causeline.report.NodeState;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.host.RuleEdition;
@@ -32,8 +33,8 @@ public final class Telling {
   /** So many events lead to each match of a key, which joins the messages that do not carry it. */
   private static final int CAUSES_OF_A_KEYS_EVENT = 24;
 
-  /** By then a node has sent its records, or counts as silent. */
-  private static final long ARRIVED_AFTER = Timing.NODE_AWAITED + Timing.RETRY;
+  /** By then a node has sent its records, or counts as late. */
+  private static final long ARRIVED_AFTER = Timing.NODE_SILENT + Timing.RETRY;
 
   /** An event's effects are sought for this long after the story's end. */
   private static final long EFFECTS_PAST_THE_END = 60_000_000;
@@ -65,7 +66,12 @@ public final class Telling {
         Math.max(
             Collections.min(situation.checkedThrough()), Slices.lastMicro(Slices.of(reported)));
     long checked = Math.min(situation.rosterTime(), sealed);
-    lastSlice = Slices.endedBy(Math.max(checked, situation.rosterTime() - ARRIVED_AFTER));
+    long arrived =
+        situation.roster().stream()
+            .filter(NodeState::isLate)
+            .mapToLong(NodeState::lateSince)
+            .reduce(situation.rosterTime() - ARRIVED_AFTER, Math::min);
+    lastSlice = Slices.endedBy(Math.max(checked, arrived));
     long latest = Slices.lastMicro(lastSlice);
     StoryQuery.Page page = query.page();
     to = Math.min(latest, page != null ? page.to() : micros(query.to(), latest));

@@ -2,6 +2,9 @@ package io.causeline.engine.pieces;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.protocol.Silences;
+import io.causeline.wire.NodeRanges;
+import java.util.stream.Stream;
 import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
@@ -139,7 +142,8 @@ class SealerTest implements PieceSource {
   private void assertWestLacks(long from, long to, long now) {
     Sealed sealed = sealedAt(now);
     assertThat(sealed.extent().whole()).isFalse();
-    assertThat(sealed.holes())
+    var silences = new Silences(0, sealed.silent(), NodeRanges.NONE);
+    assertThat(Stream.concat(sealed.holes().stream(), silences.holes(sealed.extent()).stream()))
         .singleElement()
         .extracting(Announcement::node, Announcement::from, Announcement::to)
         .containsExactly(2, from, to);
