@@ -67,6 +67,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addKilledContainer(seed, twists);
     Twist.addCollections(seed, twists);
     Twist.addBacklog(seed, twists);
+    Twist.addLateNodes(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }

@@ -86,7 +86,7 @@ final class Ledger {
   }
 
   /**
-   * Stands for the gap that the leader's {@code Watchdog} states when checking is overdue, and
+   * Stands for the overdue gap, which follows from the partitions' progress, and
    * covers no more triggers than that does. It excuses lateness, but never a miss.
    */
   void flagIfOverdue(String rule, long reachMicros, long now) {

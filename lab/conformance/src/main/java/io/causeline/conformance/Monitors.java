@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.conformance.Agents.Arrival;
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EndedRule;
@@ -28,7 +29,6 @@ import java.util.stream.IntStream;
 
 /** Drives the real engine, as one to five monitors, in simulated time. */
 final class Monitors {
-  private static final long SILENT_AFTER_MICROS = 5_000_000;
   private static final long BACK_WITHIN_MICROS = 2_000_000;
   private static final long IDLE_STRIDE_MICROS = 2_000_000;
   private static final long RETRYING_STRIDE_MICROS = 200_000;
@@ -36,12 +36,13 @@ final class Monitors {
   /** Longer than the time for which a report grows. The longest window is added to it. */
   private static final long RUN_OUT_MICROS = 13_000_000;
 
-  /** With these, waits can add up until only the leader keeps the promise of ten seconds. */
+  /** With these, waits can add up until only the overdue gap keeps the promise of ten seconds. */
   private static final Set<Twist> MAY_RUN_LATE = Set.of(Twist.SLOW_NETWORK, Twist.LOST_MESSAGES);
 
-  /** With these a slice can be 5 s late, which adds to the wait for a slow step's outcome. */
+  /** With these a slice can be seconds late, which adds to the wait for a slow step's outcome. */
   private static final Set<Twist> DELAY_SLICES =
       Set.of(
+          Twist.LATE_NODES,
           Twist.SILENT_NODE,
           Twist.LONG_SILENCE,
           Twist.FROZEN_NODES,
@@ -70,6 +71,7 @@ final class Monitors {
   private List<EndedRule> ended = List.of();
   private final Map<String, Instant> installedAt = new HashMap<>();
 
+  private final long awaitedMicros;
   private final long longestWindow;
   private final long[] watermarks;
   private List<NodeState> roster = new ArrayList<>();
@@ -96,6 +98,7 @@ final class Monitors {
     this.agents = agents;
     this.twists = twists;
     this.dice = dice;
+    awaitedMicros = twists.contains(Twist.LATE_NODES) ? Timing.NODE_AWAITED : Timing.NODE_SILENT;
     longestWindow =
         ruleSet.rules().stream()
             .flatMap(rule -> rule.clauses().stream())
@@ -240,7 +243,7 @@ final class Monitors {
     for (NodeState node : roster) {
       if (node.status() == Status.LIVE
           && !agents.leaps.excusesSilence(now)
-          && now - watermarks[node.id() - 1] >= SILENT_AFTER_MICROS) {
+          && now - watermarks[node.id() - 1] >= awaitedMicros) {
         setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
       }
     }
@@ -270,7 +273,7 @@ final class Monitors {
     boolean waitsAddUp =
         twists.contains(Twist.SLOW_STEPS) || (twists.contains(Twist.CROSSINGS) && sliceIsLate);
     if (!Collections.disjoint(twists, MAY_RUN_LATE)
-        || (!Case.STRICT && waitsAddUp && !Collections.disjoint(twists, DELAY_SLICES))) {
+        || (waitsAddUp && !Collections.disjoint(twists, DELAY_SLICES))) {
       rules.forEach(it -> ledger.flagIfOverdue(it.rule().name(), it.rule().reachMicros(), now));
     }
     Findings findings = engine.advance();

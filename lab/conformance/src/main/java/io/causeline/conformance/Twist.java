@@ -133,7 +133,9 @@ enum Twist {
   /** A message's value is a collection, whose elements may also serve as keys. */
   COLLECTIONS(false),
   /** The monitors stall, and then catch up. */
-  BACKLOG(false);
+  BACKLOG(false),
+  /** Each node's batches are once 2 to 8 s late. The monitors wait as long as real ones do. */
+  LATE_NODES(false);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
@@ -177,7 +179,8 @@ enum Twist {
           CROSSINGS,
           EARLY_READS,
           CLUSTERS,
-          BACKLOG);
+          BACKLOG,
+          LATE_NODES);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS =
@@ -332,6 +335,16 @@ enum Twist {
     if (hasUnequalClocks(seed)) {
       twists.add(SKEWED_CLOCKS);
       twists.remove(TIED_CLOCKS);
+    }
+  }
+
+  /** Seeds whose billions end in 8. In the others no node is waited for beyond 5 s. */
+  static void addLateNodes(long seed, Set<Twist> twists) {
+    if (seed / 1_000_000_000 % 10 == 8) {
+      if (new Dice(seed, "late").percent(50)) {
+        twists.retainAll(HARMLESS);
+      }
+      twists.add(LATE_NODES);
     }
   }
 

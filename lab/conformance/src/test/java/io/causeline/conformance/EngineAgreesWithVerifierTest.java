@@ -27,6 +27,14 @@ class EngineAgreesWithVerifierTest {
   }
 
   @Test
+  void onLateNodes() {
+    Campaign campaign = Campaign.run(LongStream.range(0, 40).map(at -> 168_000_000_000L + at));
+
+    assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
+    assertThat(campaign.reported).isGreaterThan(campaign.cases);
+  }
+
+  @Test
   void onPeriodicTasksAndFatalErrors() {
     Campaign campaign = Campaign.run(LongStream.range(0, 60).map(at -> Twist.FIRST_PERIODIC + at));
 
