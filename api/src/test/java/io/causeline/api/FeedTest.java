@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.SkippedPositions;
@@ -68,7 +69,8 @@ class FeedTest {
       JsonNode page = get(server, "changes?after=7&waitMs=10000");
       assertThat(page.at("/changes/0/gap/id").asText()).isEqualTo("overdue");
       assertThat(page.get("next").asLong()).isEqualTo(7);
-      assertThat(get(server, "changes?after=7&waitMs=1&kinds=report").has("changes")).isFalse();
+      assertThatThrownBy(() -> get(server, "changes?after=7&waitMs=1&kinds=report"))
+          .hasMessageContaining("503");
     }
   }
 
