@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes findings to the ledger, a few writes at a time, and merges those that come meanwhile. No
- * violation goes unsaid: when too much is waiting, the engine takes no more slices.
+ * violation goes unsaid: when their part of the heap is full, the engine takes no more slices.
  */
 final class FindingsQueue {
   /** Reports and gaps wait at most this long for company. */
@@ -55,8 +55,8 @@ final class FindingsQueue {
 
   private static final int KEY_BYTES = 100;
 
-  /** More than this takes the ledger over half a second to store. */
-  private static final long WAITING_BYTES_MAX = 60_000L * EVENT_BYTES;
+  /** More than this takes a ledger in health over half a second to store. */
+  private static final long ROOM_BYTES_MAX = 60_000L * EVENT_BYTES;
 
   /** As much may wait as was stored in this time, so it is stored in about this time too. */
   private static final long ROOM_MICROS = 3 * Timing.RETRY / 2;
@@ -109,7 +109,7 @@ final class FindingsQueue {
 
   FindingsQueue(Ledger ledger, long bytesMax) {
     this.ledger = ledger;
-    this.bytesMax = Math.min(WAITING_BYTES_MAX, bytesMax);
+    this.bytesMax = bytesMax;
   }
 
   /** {@code told} is the {@code checkedThrough} that their gaps were held against. */
@@ -188,7 +188,7 @@ final class FindingsQueue {
     for (Stored stored : latelyStored) {
       pace += stored.bytes();
     }
-    long most = Math.min(bytesMax, Math.max(ROOM_BYTES_MIN, pace));
+    long most = Math.min(bytesMax, Math.min(ROOM_BYTES_MAX, Math.max(ROOM_BYTES_MIN, pace)));
     return (int) ((most - unsentBytes - sentBytes) / (EVENTS_USUAL * EVENT_BYTES));
   }
 

@@ -170,7 +170,7 @@ public final class KeyStage {
       partitions.dropUnsaved();
     }
     // Out of touch, it would go on with partitions that have moved, and flag what others check.
-    if (situation != null && around.isCurrent(view) && situation.now() >= failedAt + Timing.RETRY) {
+    if (situation != null && around.isLatest(view) && situation.now() >= failedAt + Timing.RETRY) {
       try {
         owner = owner != null ? owner : owners.get();
         more = turn(owner, view, situation, idle);

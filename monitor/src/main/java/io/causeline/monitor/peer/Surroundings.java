@@ -36,6 +36,20 @@ public record Surroundings(
     return now - view.rosterTime() < VIEW_AGE_MICROS_MAX;
   }
 
+  /**
+   * The same, but the view may be older if the ledger is slow for all. What it has passed can be
+   * checked meanwhile.
+   */
+  public boolean isLatest(View view) {
+    return isCurrent(view)
+        || (view.lineageId() == peers.lineage()
+            && clock.known()
+            && peers.inTouchFor(0)
+            && clock.now() - view.rosterTime() < Timing.PROMISE
+            && peers.live().stream()
+                .allMatch(it -> it.latest().rosterTime() - view.rosterTime() < Timing.RETRY));
+  }
+
   /** Whether checking is so late that all work which can wait should do so. */
   public static boolean isLate(View view) {
     return view.rosterTime() - view.overallCheckedThrough() > Timing.AGENT_RESENDS && !isIdle(view);

@@ -10,8 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -25,10 +24,16 @@ public final class DiskSegments implements SegmentFiles {
   /** Syncs take at most a fifth of the time, so that a slow disk is left to the ledger. */
   private static final int REST_PER_SYNC = 4;
 
+  /** A disk writes so much in some tens of milliseconds. */
+  private static final long CACHED_BYTES_MAX = 24 << 20;
+
   private final Path folder;
   private final DirectWriter direct = new DirectWriter();
-  private final TreeSet<Long> unsynced = new TreeSet<>();
-  private boolean cached = true;
+
+  /** For each segment that is not synced, how many of its bytes went into the cache. */
+  private final TreeMap<Long, Long> unsynced = new TreeMap<>();
+
+  private Caching caching = Caching.ALWAYS;
   private long restsUntil = System.nanoTime();
 
   public DiskSegments(Path folder) throws IOException {
@@ -36,8 +41,8 @@ public final class DiskSegments implements SegmentFiles {
   }
 
   @Override
-  public void cache(boolean worthIt) {
-    cached = worthIt;
+  public void cache(Caching when) {
+    caching = when;
   }
 
   @Override
@@ -63,6 +68,10 @@ public final class DiskSegments implements SegmentFiles {
     if (folder.toFile().getUsableSpace() < DiskRoom.bytesToLeave(folder)) {
       throw new IOException("the rest of the disk is kept for reports");
     }
+    boolean cached =
+        caching == Caching.ALWAYS
+            || (caching == Caching.WHILE_THE_DISK_KEEPS_UP && cachedBytes() < CACHED_BYTES_MAX);
+    long length = bytes.remaining();
     try (FileChannel file = FileChannel.open(path(segment), CREATE, WRITE)) {
       if (cached) {
         DirectWriter.writeCached(file, offset, bytes);
@@ -70,10 +79,15 @@ public final class DiskSegments implements SegmentFiles {
         direct.write(path(segment), file, offset, bytes);
       }
     }
-    unsynced.add(segment);
-    if (unsynced.first() < segment && System.nanoTime() - restsUntil >= 0) {
-      sync(Objects.requireNonNull(unsynced.pollFirst()));
+    unsynced.merge(segment, cached ? length : 0, Long::sum);
+    if (unsynced.firstKey() < segment && System.nanoTime() - restsUntil >= 0) {
+      sync(unsynced.pollFirstEntry().getKey());
     }
+  }
+
+  /** How much the cache may have yet to write. */
+  long cachedBytes() {
+    return unsynced.values().stream().mapToLong(Long::longValue).sum();
   }
 
   @Override

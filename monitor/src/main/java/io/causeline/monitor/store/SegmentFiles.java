@@ -11,10 +11,17 @@ public interface SegmentFiles {
   List<Long> list() throws IOException;
 
   /**
-   * Says whether what is written from now on is worth keeping in the system's file cache. Filling
-   * that costs processor time, above all in a virtual machine. Call it on the thread that writes.
+   * When bytes go through the system's file cache. Filling that costs processor time, and the
+   * ledger's syncs wait behind what it has yet to write. See journal/decisions/file-cache.md.
    */
-  void cache(boolean worthIt);
+  enum Caching {
+    NEVER,
+    WHILE_THE_DISK_KEEPS_UP,
+    ALWAYS
+  }
+
+  /** It holds for what is written from now on. Call it on the thread that writes. */
+  void cache(Caching when);
 
   /** Whether more segments would take no room from anything else that the monitor stores. */
   boolean hasRoomToSpare();

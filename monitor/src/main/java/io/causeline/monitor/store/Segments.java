@@ -1,5 +1,6 @@
 package io.causeline.monitor.store;
 
+import io.causeline.monitor.store.SegmentFiles.Caching;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
@@ -229,7 +230,7 @@ final class Segments {
   private boolean writeRun(Segment segment, int end) throws IOException {
     ByteBuffer run;
     int from;
-    boolean cached;
+    Caching caching;
     synchronized (this) {
       from = segment.written;
       if (segment.memory == null || from == end) {
@@ -239,14 +240,17 @@ final class Segments {
       int first = from / PART_BYTES;
       int next = parts.get(first) ? parts.nextClearBit(first) : parts.nextSetBit(first);
       run = segment.memory.slice(from, (next < 0 ? end : Math.min(end, next * PART_BYTES)) - from);
-      // The cache also takes what the disk cannot take at once.
+      // The cache also takes what would otherwise leave memory unwritten.
       boolean isBehind =
-          (nextId - 1 - segment.id) * limits.segmentBytes() > limits.memoryBytes() / 8;
-      cached = parts.get(first) || run.remaining() < PART_BYTES || isBehind;
+          (nextId - 1 - segment.id) * limits.segmentBytes() > limits.memoryBytes() * 3 / 8;
+      caching =
+          run.remaining() < PART_BYTES || isBehind
+              ? Caching.ALWAYS
+              : parts.get(first) ? Caching.WHILE_THE_DISK_KEEPS_UP : Caching.NEVER;
       segment.beingWritten = true;
     }
     try {
-      files.cache(cached);
+      files.cache(caching);
       files.write(segment.id, from, run);
     } finally {
       synchronized (this) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class FindingsQueueTest {
   private final List<Findings> written = new ArrayList<>();
   private final List<CompletableFuture<Void>> answers = new ArrayList<>();
-  private final FindingsQueue findingsQueue = new FindingsQueue(ledger(), 1 << 30);
+  private final FindingsQueue findingsQueue = new FindingsQueue(ledger(), 60_000_000);
   private long now;
   private FindingsQueue.Round round = FindingsQueue.Round.SHORT;
 

@@ -101,7 +101,7 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   }
 
   @Override
-  public void cache(boolean worthIt) {}
+  public void cache(Caching when) {}
 
   @Override
   public Pages readAll(int partition) {

@@ -49,6 +49,18 @@ class DiskSegmentsTest {
     assertThat(synced).contains(folder.resolve("1.batches"), folder.resolve("2.batches"));
   }
 
+  @Test
+  void whatTheCacheHasYetToWriteStaysSmall() throws IOException {
+    DiskSegments disk = new DiskSegments(folder);
+    disk.cache(SegmentFiles.Caching.WHILE_THE_DISK_KEEPS_UP);
+    for (int megabytes = 0; megabytes < 40; megabytes++) {
+      disk.write(1, megabytes << 20, ByteBuffer.allocate(1 << 20));
+    }
+
+    assertThat(disk.cachedBytes()).isBetween(8L << 20, 25L << 20);
+    assertThat(folder.resolve("1.batches")).hasSize(40 << 20);
+  }
+
   private interface Writes {
     void run() throws IOException;
   }

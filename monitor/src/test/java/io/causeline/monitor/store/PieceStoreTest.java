@@ -2,6 +2,7 @@ package io.causeline.monitor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.monitor.store.SegmentFiles.Caching;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.sim.SimDisk;
@@ -240,7 +241,7 @@ class PieceStoreTest {
     DiskSegments disk = new DiskSegments(folder);
     int from = 0;
     for (int to : new int[] {10, 5_000, 5_001, 8_192, 20_480, 30_000, 2_900_001, content.length}) {
-      disk.cache(to == 30_000);
+      disk.cache(to == 30_000 ? Caching.ALWAYS : Caching.NEVER);
       ByteBuffer part = ByteBuffer.wrap(content).slice(from, to - from);
       disk.write(1, from, part);
       assertThat(part.hasRemaining()).isFalse();
@@ -257,7 +258,7 @@ class PieceStoreTest {
     InvocationHandler watcher =
         (proxy, method, arguments) -> {
           if (method.getName().equals("cache")) {
-            cached.add((Boolean) arguments[0]);
+            cached.add(arguments[0] != Caching.NEVER);
           }
           return method.invoke(disk, arguments);
         };
