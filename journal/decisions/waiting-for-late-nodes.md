@@ -1,0 +1,43 @@
+# Checking waits 8.4 s for a late node
+
+## The problem
+
+In a large fleet some node is always late. Up to 0.7.0 a node that was 5 s late was declared silent, and slices were sealed without it. Most violations are absences, and an unheard node may hold the missing event.
+So such slices gave suspects and hardly a report, and then all had to be judged again. With five of 1,000 nodes 2 to 8 s late (`bench/surge/late-nodes`), 1.6% of violations were reported within 10 s, though no record was lost.
+
+A prototype that waited 15 s reported 100% in time, at half the processor time. But 43% of the triggers lay under the leader's gap, and with a node that was really dead it took reports in time from 84% to 74%, and suspects from 63 to 18.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Wait 15 s | A dead machine then makes 5 s of everybody's reports late. A node that is 9 s late gains nothing in time either |
+| Keep the node `SILENT` in the roster at 5 s, and let each slice's owner wait on by its own clock (the prototype) | Its gap opens though nothing is lost. A node that is steadily 6 s late keeps its first watermark, and so is given up. Owners disagree on when the wait ends |
+| Wait only for a node that shows signs of life, such as messages that others get from it | A frozen JVM shows none, and is the commonest late node |
+| Seal without the node, and judge the keys that it cannot touch | Any entity may have lived there |
+| **Keep it `LIVE` until 8.4 s, and only note it as late at 5 s** | The end of the wait is a write to the ledger, about 0.1 s |
+
+With the last, the engine does not change: it has always waited for live nodes. `NodeState.lateSince` exists for people and witnesses. `status` shows such a node as `silent`, and `nodes gone` takes it, both at 5 s as before.
+A removal from its cluster ends the wait after 3 s, also as before. A node that stays between 5 and 8.4 s late is waited for as long as it does.
+
+8.4 s is a node's 8 s, the slice of 0.1 s in which its lateness began, and 0.3 s for its backlog to arrive. That leaves 1.6 s to seal, link, judge and store the oldest slice.
+
+## Why the prototype lost suspects
+
+The leader flagged everything at 8.5 s, and stored that time. A partition drops every unchecked trigger that such a time has passed, so that a replay states no old gap again. It dropped the suspects with them.
+A wait of 15 s put the first 6.5 s after the death behind that time, and that is where most suspects are. [The overdue gap](the-overdue-gap.md) moves no time that the engines go by.
+
+## What else took waiting for being behind
+
+| Where | What happened | Now |
+|---|---|---|
+| A key's search | It was given up once its slice was 7.2 s old, which after a wait is at once | It must also have waited for a second |
+| The leader's choice of workers | A monitor that was busy with what had piled up could lose its share | Lag counts from the time through which all live nodes have sent |
+| `status` and `steady` | Monitors would have been `catching up` for as long as any node was late, which stops a rolling restart | The same |
+| The leader's patience after an outage | It began at 8.5 s of lag, which every full wait reaches. A node on a slow link would have held everybody up for good | It begins at 11.4 s |
+| Stories | They reached to 6 s ago, and would have shown a late node's records as lost | They end before a late node's last word |
+
+## A race that it made frequent (page-44)
+
+A slice's owner could see the node as silent before a key's owner did. That one then stated the first hole as a gap of its own, of 0.1 s, and the silence was filed under it.
+A slice with holes now names the roster that sealed it, and no partition takes it before it has that roster.
