@@ -66,7 +66,9 @@ function feedAfter(position) {
 
 /** One fault's gaps as one, under the id and reason of the first. @param {Gap[]} gaps @returns {Incident[]} */
 export function incidents(gaps) {
-  return [...Map.groupBy(gaps, (gap) => gap.incident ?? gap.id)].map(([id, parts]) => {
+  return [...Map.groupBy(gaps, (gap) => gap.incident ?? gap.id)].map(([id, all]) => {
+    const left = all.filter((gap) => !isWithdrawn(gap));
+    const parts = left.length > 0 ? left : all.slice(0, 1);
     const head = /** @type {Gap} */ (parts.find((gap) => gap.id === id) ?? parts[0]);
     const first = parts.reduce((one, other) => (spanOf(other)[0] < spanOf(one)[0] ? other : one));
     const last = parts.reduce((one, other) => (spanOf(other)[1] > spanOf(one)[1] ? other : one));
@@ -80,6 +82,11 @@ export function incidents(gaps) {
       parts,
     };
   });
+}
+
+/** Whether it said that reports may come late, and none did. @param {Gap} gap */
+function isWithdrawn(gap) {
+  return gap.cause === "behind" && gap.from === gap.to;
 }
 
 /** Whether nothing under the gap is still unchecked. @param {Gap} gap */
@@ -107,7 +114,8 @@ export function lateMark(gaps) {
       "span",
       {},
       badge(words, "late"),
-      left > 0 && badge(`${plural(left, "trigger")} left`, "doubt"),
+      // A part that says nothing may have any number left.
+      left > 0 && gaps.every((gap) => gap.checkedLate) && badge(`${plural(left, "trigger")} left`, "doubt"),
     )
   );
 }

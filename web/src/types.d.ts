@@ -103,6 +103,7 @@ interface Gap {
   keys?: Values[];
   keyRanges?: number[];
   checkedLate?: Record<string, number>;
+  cause?: string;
   suspects?: Violation[];
   incident?: string;
   cause?: string;

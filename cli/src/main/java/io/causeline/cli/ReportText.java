@@ -100,7 +100,7 @@ final class ReportText {
   /** The fault once, and then for each rule what else it left unchecked. */
   static String of(Incident incident) {
     Gap head = incident.head();
-    List<Gap> others = incident.parts().subList(1, incident.parts().size());
+    List<Gap> others = incident.parts().stream().skip(1).filter(part -> !part.isWithdrawn()).toList();
     Map<String, Gap> byRule = new TreeMap<>();
     Map<String, Set<Map<String, Object>>> keys = new HashMap<>();
     for (Gap part : others) {
@@ -145,8 +145,8 @@ final class ReportText {
             ? null
             : listed(gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
     page.fact("key ranges", listed(gap.keyRanges()));
-    page.fact("since", checkedLate(gap));
     page.fact("suspects", gap.suspects().isEmpty() ? null : suspectsByRule(gap));
+    page.fact("since", gap.isWithdrawn() ? "no report was late" : checkedLate(gap));
     return page.text.toString();
   }
 

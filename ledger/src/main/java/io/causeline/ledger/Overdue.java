@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.store.Codec;
 import io.causeline.report.Cause;
@@ -53,6 +54,7 @@ public record Overdue(
 
   private static final String BEHIND = "checking fell over 8 s behind, so reports may come late";
 
+  @JsonIgnore
   public boolean isOpen() {
     return !parts.isEmpty();
   }

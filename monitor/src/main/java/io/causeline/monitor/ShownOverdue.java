@@ -58,8 +58,8 @@ public record ShownOverdue(
     return List.copyOf(parts.values());
   }
 
-  /** 1 if it is open here and not yet in the ledger, else 0. */
-  int gapsUncounted() {
-    return stored.isEmpty() && !unstored.isEmpty() ? 1 : 0;
+  /** Whether it is open here, and not yet in the ledger. */
+  boolean isOnlyShown() {
+    return stored.isEmpty() && !unstored.isEmpty();
   }
 }

@@ -58,6 +58,7 @@ final class StatusPage {
     View view = around.ledger().view();
     long now = around.clock().known() ? around.clock().now() : Times.micros(Instant.now());
     ShownOverdue overdue = stages.overdue(view);
+    long openGaps = view.openGaps() + (overdue.isOnlyShown() ? 1 : 0);
     return new Status(
         peers.self(),
         Release.NAME,
@@ -73,8 +74,8 @@ final class StatusPage {
         problem(view),
         warning(view),
         view.reports(),
-        view.gaps() + overdue.gapsUncounted(),
-        view.openGaps() + overdue.gapsUncounted(),
+        Math.max(view.gaps(), openGaps),
+        openGaps,
         view.rules().version(),
         view.rules().rules().stream().map(rule -> rule(rule, view)).toList(),
         peers.members().stream().map(name -> monitor(name, view, now)).toList(),

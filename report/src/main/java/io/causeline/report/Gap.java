@@ -152,6 +152,12 @@ public record Gap(
     return id.startsWith(DECLARED_LOSS);
   }
 
+  /** Whether it said that reports may come late, and has closed with none that did. */
+  @JsonIgnore
+  public boolean isWithdrawn() {
+    return cause == Cause.BEHIND && from.equals(to);
+  }
+
   /** Whether records of its time may be missing. Other gaps only leave triggers unchecked. */
   @JsonIgnore
   public boolean isOfMissingRecords() {

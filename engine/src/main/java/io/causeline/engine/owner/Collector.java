@@ -126,6 +126,7 @@ final class Collector {
     GapBook.Stated stated = gaps.take(situation.openLosses(), told);
     for (Partition partition : stated.gaps().isEmpty() ? List.<Partition>of() : all) {
       for (Snapshot snapshot : partition.debts.snapshots()) {
+        snapshot.gaps.noteStatedAfter(partition.gapPosition);
         stated.gaps().forEach(gap -> snapshot.gaps.note(gap, stated, partition.number));
       }
     }

@@ -438,6 +438,8 @@ final class LateChecking {
     partition.latePass = null;
     partition.lateFrom = null;
     partition.checkedGaps.add(from.gaps.closed(), partition.covered);
+    // Other monitors may have widened those gaps, which were read and passed over meanwhile.
+    partition.gapPosition = Math.min(partition.gapPosition, from.gaps.position());
     partition.debts.latePassTookOver(from);
   }
 }

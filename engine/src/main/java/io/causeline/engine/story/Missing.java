@@ -111,10 +111,9 @@ final class Missing {
     }
   }
 
-  /** A silence is checked late only once all its records are there. */
+  /** A silence is checked late only once all its records are there, whatever that has left. */
   private static boolean cameAfterAll(Gap gap) {
-    return gap.cause() == Cause.NODE_SILENT
-        && gap.checkedLate().values().stream().filter(left -> left == 0).count() == Keys.PARTITIONS;
+    return gap.cause() == Cause.NODE_SILENT && gap.checkedLate().size() == Keys.PARTITIONS;
   }
 
   private Lost lostIn(Gap gap, Set<String> reasonsOfNotices) {

@@ -163,6 +163,19 @@ class CheckedLateTest {
         });
   }
 
+  /** page-43. Each monitor states its own keys of one gap, and so knows only a part of its time. */
+  @Test
+  void afterALongSilenceEveryKeysGapSaysThatItWasChecked() {
+    play(
+        1,
+        world -> {
+          cutOff(world, 0, 30 * SECOND);
+          pass(world, 40 * SECOND);
+          assertThat(world.oracle.uncheckedShare(0, world.timeline.now())).isPositive();
+          assertThat(world.oracle.neverCheckedShare(0, world.timeline.now())).isZero();
+        });
+  }
+
   @Test
   void aGapThatASlowMonitorWidensIsCalledCheckedAgain() {
     play(

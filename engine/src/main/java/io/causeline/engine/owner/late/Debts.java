@@ -329,7 +329,7 @@ public final class Debts {
       if (withBytes) {
         out.blob(snapshot.bytes.read());
       }
-      snapshot.gaps.write(out, withBytes);
+      snapshot.gaps.write(out.varint(snapshot.gaps.position()), withBytes);
     }
     snapshots.forEach(snapshot -> snapshot.saved = stored.contains(snapshot));
     out.varint(debts.size());
@@ -349,6 +349,7 @@ public final class Debts {
                   .filter(it -> it.slice == slice)
                   .findAny()
                   .orElseThrow(() -> new WireException("a checkpoint lacks the one before it"));
+      snapshot.gaps.noteStatedAfter(in.varint());
       snapshot.gaps.read(in);
       snapshots.add(snapshot);
     }

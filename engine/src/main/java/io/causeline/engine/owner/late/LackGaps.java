@@ -27,6 +27,18 @@ public final class LackGaps {
   private final Map<String, Gap> byId = new LinkedHashMap<>();
   private final Set<String> unsaved = new HashSet<>();
 
+  /** They all lie after this place in the ledger's feed. */
+  private long position = Long.MAX_VALUE;
+
+  public long position() {
+    return position;
+  }
+
+  /** Says that gaps are stated which will lie after this place in the feed. */
+  public void noteStatedAfter(long place) {
+    position = Math.min(position, place);
+  }
+
   /** Takes a gap that the monitor states. */
   public void note(Gap gap, GapBook.Stated stated, int partition) {
     if (stated.awaitsLateCheck(gap, partition)) {
@@ -36,6 +48,7 @@ public final class LackGaps {
 
   public void addAll(LackGaps later) {
     later.byId.values().forEach(this::keep);
+    noteStatedAfter(later.position);
   }
 
   /** The gap without its keys and suspects, which the ledger has. */
