@@ -145,8 +145,8 @@ final class ReportText {
             ? null
             : listed(gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
     page.fact("key ranges", listed(gap.keyRanges()));
-    page.fact("suspects", gap.suspects().isEmpty() ? null : suspectsByRule(gap));
     page.fact("since", gap.isWithdrawn() ? "no report was late" : checkedLate(gap));
+    page.fact("suspects", gap.suspects().isEmpty() ? null : suspectsByRule(gap));
     return page.text.toString();
   }
 

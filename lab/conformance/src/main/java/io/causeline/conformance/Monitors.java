@@ -273,6 +273,7 @@ final class Monitors {
     boolean waitsAddUp =
         twists.contains(Twist.SLOW_STEPS) || (twists.contains(Twist.CROSSINGS) && sliceIsLate);
     if (!Collections.disjoint(twists, MAY_RUN_LATE)
+        || twists.contains(Twist.LATE_NODES)
         || (waitsAddUp && !Collections.disjoint(twists, DELAY_SLICES))) {
       rules.forEach(it -> ledger.flagIfOverdue(it.rule().name(), it.rule().reachMicros(), now));
     }
