@@ -48,6 +48,10 @@ public final class Staffing {
   private final SlowWorkers slow = new SlowWorkers();
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
+
+  /** The ledger's time when no monitor was last far behind. */
+  private long inReachAt;
+
   private long noneFitAt = Long.MIN_VALUE / 2;
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
@@ -109,6 +113,9 @@ public final class Staffing {
                 .filter(Objects::nonNull)
                 .map(MonitorState::judging)
                 .toList());
+    if (live.values().stream().noneMatch(it -> it.judging().isFarBehind())) {
+      inReachAt = time;
+    }
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
     } else if (marks.allSentThrough(view, time) - view.overallCheckedThrough() < LATE_MICROS) {
@@ -116,8 +123,8 @@ public final class Staffing {
     } else if (gains) {
       return Strain.CATCHING_UP;
     }
-    boolean farBehind = live.values().stream().anyMatch(it -> it.judging().isFarBehind());
-    return farBehind ? Strain.OVERLOADED : Strain.LATE;
+    // After an outage all are far behind at once, and a slow worker must still be found quickly.
+    return time - inReachAt > Timing.OVERLOADED ? Strain.OVERLOADED : Strain.LATE;
   }
 
   List<String> choose(
