@@ -35,7 +35,7 @@ and rightly flags the present. It now demands no gap before the release, and non
 
 **Fix.** The monitor that is sent the batch states them at once, under the ids that a partition gives them (`UnheardRun`). Stating them with each unread join would have brought back the gap over weeks.
 
-**Tests.** `SingleFaultsTest.aRunThatWasUnheardHasAllItsGapsThoughItsFirstBatchIsPutAside` and `NodeGapsTest`. The same scenario, on the same cores, then had none of these.
+**Tests.** `SingleFaultsTest.aRunThatWasUnheardHasAllItsGapsThoughCheckingIsBehind` and `NodeGapsTest`. The same scenario, on the same cores, then had none of these.
 
 **Cost.** They begin a second early, so that no clock error makes a partition move their start.
 

@@ -134,7 +134,9 @@ def expect_work_goes_on(
 ) -> None:
     during = rate(trial.history, trial.began + BURST_START, trial.began + BURST_END)
     trial.outcome.figures |= {f"{unit}InBurst": during, f"{unit}AtBest": best}
-    trial.expect(f"{unit}-go-on", during >= SHARE_IN_BURST * best, f"{during} a second against {best}")
+    trial.expect(
+        f"{unit}-go-on", during >= SHARE_IN_BURST * best, f"{during} a second against {best}"
+    )
 
 
 def start(trial: Trial, *command: str) -> None:

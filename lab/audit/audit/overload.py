@@ -25,7 +25,9 @@ def triggers_a_second(history: History, start: float, end: float) -> int:
 
 def lag_after(history: History, monitor: str, time: float) -> float:
     """In seconds, by the monitor's first answer from this time on."""
-    lags = (it["figures"]["lagMs"] / 1000 for it in statuses(history, monitor) if it["sent"] >= time)
+    lags = (
+        it["figures"]["lagMs"] / 1000 for it in statuses(history, monitor) if it["sent"] >= time
+    )
     return float(next(lags, math.inf))
 
 

@@ -1,13 +1,13 @@
 package io.causeline.api;
 
-import io.causeline.report.Gap;
-import java.util.List;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredRules;
+import io.causeline.report.Gap;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

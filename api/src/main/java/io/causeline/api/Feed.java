@@ -35,7 +35,12 @@ final class Feed {
    * @param lineageOfPosition null if the reader does not say
    * @param meanwhile is run ten times a second while it waits, and may throw
    */
-  Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition, Runnable meanwhile) {
+  Feed(
+      Ledger ledger,
+      StoredFindings archive,
+      long position,
+      @Nullable String lineageOfPosition,
+      Runnable meanwhile) {
     this.ledger = ledger;
     this.meanwhile = meanwhile;
     proven = archive.proven(meanwhile);

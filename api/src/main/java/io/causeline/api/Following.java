@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One request of a reader who waits for the feed. The overdue gap must reach it in time even if the
- * ledger stands still, so that gap is also given out of turn, with the position that the reader has.
+ * ledger stands still, so that gap is also given out of turn, with the position that the reader
+ * has.
  */
 final class Following {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
@@ -94,7 +95,9 @@ final class Following {
     http.header(EventStream.LINEAGE, lineage);
     try {
       Feed open = open(archive(), this::sendOverdue);
-      for (boolean changed = true; open.lineage().equals(lineage); changed = open.await(HEARTBEAT)) {
+      for (boolean changed = true;
+          open.lineage().equals(lineage);
+          changed = open.await(HEARTBEAT)) {
         Guard.requireStillTrusted(http);
         sendOverdue();
         send(changed ? events(open) : input(EventStream.text(List.of())));
@@ -131,7 +134,9 @@ final class Following {
 
   private long position() {
     String ofReader = Query.text(http, "lineage");
-    return feed != null ? feed.position() : ofReader == null || ofReader.equals(lineage) ? after : 0;
+    return feed != null
+        ? feed.position()
+        : ofReader == null || ofReader.equals(lineage) ? after : 0;
   }
 
   private List<Gap> overdue(long position) {

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.api.export.Export;
 import io.causeline.ledger.SoughtKey;
 import io.causeline.ledger.StoredFindings;
-import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -16,18 +15,11 @@ import io.causeline.report.Report;
 import io.causeline.wire.Sighting;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The paths that change nothing. */
 final class ReadRoutes {
@@ -240,7 +232,8 @@ final class ReadRoutes {
     }
     admitFollower();
     try {
-      new Following(backend, followersTurns, http, after).answerWithPage(Duration.ofMillis(wait), limit);
+      new Following(backend, followersTurns, http, after)
+          .answerWithPage(Duration.ofMillis(wait), limit);
     } finally {
       followers.release();
     }

@@ -100,7 +100,8 @@ final class ReportText {
   /** The fault once, and then for each rule what else it left unchecked. */
   static String of(Incident incident) {
     Gap head = incident.head();
-    List<Gap> others = incident.parts().stream().skip(1).filter(part -> !part.isWithdrawn()).toList();
+    List<Gap> others =
+        incident.parts().stream().skip(1).filter(part -> !part.isWithdrawn()).toList();
     Map<String, Gap> byRule = new TreeMap<>();
     Map<String, Set<Map<String, Object>>> keys = new HashMap<>();
     for (Gap part : others) {

@@ -387,9 +387,7 @@ public final class Engine {
     ownerOf(partition).keys.noteSuspects(partition, triggers);
   }
 
-  /**
-   * Makes a monitor go on at a time, as if the logs had dropped all that it has not yet taken.
-   */
+  /** Makes a monitor go on at a time, as if the logs had dropped all that it has not yet taken. */
   public void skip(int monitor, long to) {
     monitors.get(monitor).keys.skipTo(Slices.of(to));
   }

@@ -8,13 +8,10 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Node;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
-import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
-import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,7 +51,6 @@ class LateDespiteSilenceTest {
     assertThat(scene.reports()).hasSize(2);
   }
 
-
   @Test
   void aSilenceIsCheckedLateThoughAnotherNodeWasKilledInIt() {
     Node job = scene.join("job");
@@ -69,7 +65,8 @@ class LateDespiteSilenceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aKillWhileCheckingIsBehindLeavesOnlyItsOwnGapUnchecked(boolean shipped) throws RuleException {
+  void aKillWhileCheckingIsBehindLeavesOnlyItsOwnGapUnchecked(boolean shipped)
+      throws RuleException {
     Scene behind = new Scene("rule r { never Payment fails }");
     behind.pass(ofSeconds(2));
     behind.judgesNothing = true;

@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.EngineConfig;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static io.causeline.engine.Freight.shipments;
@@ -13,6 +12,7 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
@@ -54,7 +54,8 @@ class SkipTest {
         "must be followed by Truck(s) sends Confirm(shipment: s) within 5 steps or 1h",
         "must not be followed by Truck(s) sends Confirm(shipment: s) within 1h"
       })
-  void whatASkipMayHaveSettledIsFlaggedBeforeThePartitionVouchesForIt(String clause) throws RuleException {
+  void whatASkipMayHaveSettledIsFlaggedBeforeThePartitionVouchesForIt(String clause)
+      throws RuleException {
     Scene scene =
         new Scene(
             """
@@ -257,7 +258,6 @@ class SkipTest {
         .singleElement()
         .matches(gap -> gap.checkedLate().isEmpty() != change.endsWith("added"));
   }
-
 
   @Test
   void aFlowWhoseAckFellInASilenceIsNoSuspectOnceItsNodeIsBack() throws RuleException {

@@ -166,7 +166,9 @@ class StoryTest {
             List.of());
     // page-47: late checking may leave a close call, though all records have come.
     Map<Integer, Long> everyRange =
-        IntStream.range(0, Keys.PARTITIONS).boxed().collect(toMap(it -> it, it -> it == 0 ? 1L : 0));
+        IntStream.range(0, Keys.PARTITIONS)
+            .boxed()
+            .collect(toMap(it -> it, it -> it == 0 ? 1L : 0));
     scene.learn(pause.causedBy(Cause.NODE_SILENT).withCheckedLate(everyRange));
     scene.west.fallsSilent();
     scene.pass(ofMinutes(20));

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import java.util.function.Consumer;
 import io.causeline.ledger.store.Database;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -8,6 +7,7 @@ import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -139,7 +139,9 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> flag(List<Gap> gaps);
 
-  /** As {@link Overdue#reaches}. Until a rule's is noted, that gap may reach further than it must. */
+  /**
+   * As {@link Overdue#reaches}. Until a rule's is noted, that gap may reach further than it must.
+   */
   CompletableFuture<Void> noteReaches(Map<Integer, Long> bySerial);
 
   /** For each monitor that waits to take a vote, whose it is. */

@@ -126,7 +126,8 @@ public record Overdue(
 
   /** It does not depend on the time, so a part is stored under the id with which it was shown. */
   private String idOf(int part, View view) {
-    return Codec.digest(("overdue " + view.lineageId() + " " + closedAt + " " + part).getBytes(UTF_8));
+    return Codec.digest(
+        ("overdue " + view.lineageId() + " " + closedAt + " " + part).getBytes(UTF_8));
   }
 
   /** For each rule, its earliest trigger whose violation may have no report or gap yet. */

@@ -170,7 +170,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   @Override
   public StoredFindings archive() {
-    return new CurrentArchive(this::query, meanwhile -> await(barrier(urgencyOfReads()), meanwhile));
+    return new CurrentArchive(
+        this::query, meanwhile -> await(barrier(urgencyOfReads()), meanwhile));
   }
 
   /** Every entry costs all voters time. While checking is short of that, readers add none. */

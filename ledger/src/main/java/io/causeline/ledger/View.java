@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;

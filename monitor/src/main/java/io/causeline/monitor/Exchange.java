@@ -4,13 +4,13 @@ import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldGaps;
-import io.causeline.monitor.leader.RuleReaches;
-import io.causeline.monitor.leader.UnreadJoins;
 import io.causeline.monitor.leader.Resignation;
+import io.causeline.monitor.leader.RuleReaches;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.UnheardRaces;
 import io.causeline.monitor.leader.UnknownClasses;
+import io.causeline.monitor.leader.UnreadJoins;
 import io.causeline.monitor.leader.WallClocks;
 import io.causeline.monitor.leader.WholeCopies;
 import io.causeline.monitor.peer.ClusterClock;
@@ -197,8 +197,7 @@ public final class Exchange {
     slowestEcho = 0;
     starvedAt = delay > Timing.QUICK_RETRY ? now : starvedAt;
     touchWasAtRiskAt = delay > Timing.MONITOR_SILENT / 2 ? now : touchWasAtRiskAt;
-    machine.lowerPriority(
-        now - touchWasAtRiskAt < Timing.NODE_SILENT || judging.isFarBehind());
+    machine.lowerPriority(now - touchWasAtRiskAt < Timing.NODE_SILENT || judging.isFarBehind());
   }
 
   private boolean isStarved() {
@@ -254,7 +253,13 @@ public final class Exchange {
       silence.couldNotListen(monotonic);
     }
     if (!peers.justPaused()) {
-      staffing.tick(around.ledger(), live, stages.marks, leads && peers.inTouchFor(0), isStarved(), monotonic);
+      staffing.tick(
+          around.ledger(),
+          live,
+          stages.marks,
+          leads && peers.inTouchFor(0),
+          isStarved(),
+          monotonic);
     }
     compareWallClocks(leads);
     if (leads) {

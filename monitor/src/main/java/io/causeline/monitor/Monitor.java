@@ -129,7 +129,11 @@ public final class Monitor implements AutoCloseable {
     var http = new InetSocketAddress(config.bindHost(), config.self().httpPort());
     var backend =
         new MonitorBackend(
-            ledger, clock, () -> stages().status(), view -> stages().overdue(view), (query, job) -> stages().story(query, job));
+            ledger,
+            clock,
+            () -> stages().status(),
+            view -> stages().overdue(view),
+            (query, job) -> stages().story(query, job));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
   }
 

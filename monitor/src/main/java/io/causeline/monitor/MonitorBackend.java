@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import java.util.function.Function;
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
@@ -20,6 +19,7 @@ import io.causeline.wire.Digest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,9 @@ final class MonitorBackend implements Backend {
 
   private CompletableFuture<Void> declareGone(String name, List<NodeState> runs, Changes changes) {
     List<NodeState> silent =
-        runs.stream().filter(run -> run.status() == NodeState.Status.SILENT || run.isLate()).toList();
+        runs.stream()
+            .filter(run -> run.status() == NodeState.Status.SILENT || run.isLate())
+            .toList();
     if (silent.isEmpty() && runs.stream().anyMatch(run -> run.status() == NodeState.Status.LIVE)) {
       throw Refusal.badInput("the node \"" + name + "\" is not silent: it was heard just now");
     }

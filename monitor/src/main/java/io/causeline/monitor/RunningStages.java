@@ -1,8 +1,8 @@
 package io.causeline.monitor;
 
-import io.causeline.ledger.View;
 import io.causeline.api.Status;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.View;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.net.AgentConnection;
 import io.causeline.monitor.net.PeerNetwork;

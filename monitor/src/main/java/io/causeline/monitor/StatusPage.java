@@ -277,7 +277,8 @@ final class StatusPage {
               node.id(),
               node.name(),
               node.isLate() ? "silent" : node.status().name().toLowerCase(Locale.ROOT),
-              Times.instant(node.isLate() ? node.lateSince() : live ? node.joinedAt() : node.since()),
+              Times.instant(
+                  node.isLate() ? node.lateSince() : live ? node.joinedAt() : node.since()),
               intakes.get(node.id()),
               heard == 0 ? null : Times.instant(heard),
               problems.get(node.id()),

@@ -25,7 +25,8 @@ public record RuleCounts(
   public static final RuleCounts NONE = new RuleCounts(0, 0, 0, 0, List.of(), List.of());
 
   /** Adding this marks counts as inexact. */
-  public static final RuleCounts INEXACT = new RuleCounts(0, 0, 0, 0, List.of(), List.of(), 0, 0, true);
+  public static final RuleCounts INEXACT =
+      new RuleCounts(0, 0, 0, 0, List.of(), List.of(), 0, 0, true);
 
   /** Counts that are exact. */
   public RuleCounts(

@@ -1,7 +1,5 @@
 package io.causeline.engine.gap;
 
-import io.causeline.engine.protocol.Extent;
-import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Situation;
@@ -12,7 +10,9 @@ import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Announcement;
+import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Silences;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

@@ -219,7 +219,10 @@ final class NodeGaps {
 
   private void addHole(Announcement hole, LossGaps.Part part) {
     NodeState node = roster.get(hole.node());
-    if (node != null && node.hasEnded() && node.lateSince() != 0 && hole.from() > node.lateSince()) {
+    if (node != null
+        && node.hasEnded()
+        && node.lateSince() != 0
+        && hole.from() > node.lateSince()) {
       // It was declared gone while it was still waited for.
       stateSilence(node, new Silence(node.lateSince(), node.since()));
     }

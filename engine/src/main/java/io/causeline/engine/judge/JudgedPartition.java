@@ -30,7 +30,6 @@ public final class JudgedPartition {
   /** Whether this is a second pass, which has yet to catch up with the first. */
   public boolean isLate;
 
-
   /** Whether a node is back from a silence, which a second pass will check. */
   public IntPredicate silenceIsCheckedLate = node -> false;
 

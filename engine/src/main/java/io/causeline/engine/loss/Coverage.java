@@ -1,6 +1,5 @@
 package io.causeline.engine.loss;
 
-import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -13,6 +12,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Keys;
+import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Slices;
@@ -206,7 +206,11 @@ public final class Coverage {
    * Takes all the announcements of the slice that begins at {@code start}, after {@link #add} has.
    */
   public void followRemovals(
-      long start, List<Announcement> announcements, NodeRanges removed, IntPredicate isLive, IntPredicate hasEnded) {
+      long start,
+      List<Announcement> announcements,
+      NodeRanges removed,
+      IntPredicate isLive,
+      IntPredicate hasEnded) {
     long withdrawn = known.cutOffNodes.take(start, announcements, removed, isLive, hasEnded);
     if (withdrawn != CutOffNodes.NEVER) {
       noteNewLoss(withdrawn);

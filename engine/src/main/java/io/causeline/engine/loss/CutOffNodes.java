@@ -1,21 +1,21 @@
 package io.causeline.engine.loss;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import io.causeline.wire.NodeRanges;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.NodeRanges;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which silent nodes are cut off. Such a node may run on, but its cluster has removed it, and each
@@ -108,7 +108,11 @@ final class CutOffNodes {
    *     #NEVER}
    */
   long take(
-      long start, List<Announcement> announcements, NodeRanges removed, IntPredicate isLive, IntPredicate hasEnded) {
+      long start,
+      List<Announcement> announcements,
+      NodeRanges removed,
+      IntPredicate isLive,
+      IntPredicate hasEnded) {
     boolean hasSkipped = listeningSince == 0;
     listeningSince = hasSkipped ? start : listeningSince;
     IntSet silent = noteAnnouncements(start, announcements, isLive);

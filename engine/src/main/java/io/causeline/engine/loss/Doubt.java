@@ -11,9 +11,7 @@ public enum Doubt {
       "the window reaches back to before the rule was installed or switched on"),
   UNREADABLE(
       Cause.UNREADABLE, "an event that could change the verdict has an unreadable field or id"),
-  FORGOTTEN(
-      Cause.NEAR_SKIP,
-      "events that could change the verdict were not kept by any monitor"),
+  FORGOTTEN(Cause.NEAR_SKIP, "events that could change the verdict were not kept by any monitor"),
   ORDER(Cause.ORDER_UNKNOWN, "the order of two events could not be found"),
   SEARCH(Cause.OVER_BUDGET, "the search for the order of two events ran over its budget"),
   EXPIRED(

@@ -1,9 +1,9 @@
 package io.causeline.engine.loss;
 
-import io.causeline.wire.NodeRanges;
 import io.causeline.report.Outage;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.NodeRanges;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;

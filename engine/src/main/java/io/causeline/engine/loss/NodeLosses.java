@@ -1,12 +1,10 @@
 package io.causeline.engine.loss;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Timing;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.LossCause;
+import io.causeline.wire.NodeRanges;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
@@ -17,6 +15,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The times in which each node may have lost records. */
@@ -187,7 +187,9 @@ final class NodeLosses {
           break;
         }
         Map.Entry<Long, Long> span = own.times.lastBy(to);
-        if (span != null && span.getValue() >= after && nodeAndStart.test(own.node, span.getKey())) {
+        if (span != null
+            && span.getValue() >= after
+            && nodeAndStart.test(own.node, span.getKey())) {
           latest = lossOf(own.node, span);
           after = span.getValue() + 1;
         }

@@ -1,9 +1,9 @@
 package io.causeline.engine.order;
 
-import io.causeline.wire.NodeRanges;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
+import io.causeline.wire.NodeRanges;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -59,7 +59,9 @@ public final class NodesById {
   /** It is quick if it was last asked about the same nodes. */
   public boolean areSilent(NodeRanges some) {
     if (!some.equals(silent)
-        && !some.ids().mapToObj(byId::get).allMatch(it -> it != null && it.status() == NodeState.Status.SILENT)) {
+        && !some.ids()
+            .mapToObj(byId::get)
+            .allMatch(it -> it != null && it.status() == NodeState.Status.SILENT)) {
       return false;
     }
     silent = some;

@@ -29,8 +29,7 @@ final class ClauseSweep {
     jobs.renewWorkers();
     // The rows of a copy for late checking, and of its pass, may use any slot.
     if (plan.retiredChecks() < 2 * keptLast + Math.max(1, plan.checks().size())
-        || partitions.stream()
-            .anyMatch(each -> each.latePass != null || !each.debts.isEmpty())) {
+        || partitions.stream().anyMatch(each -> each.latePass != null || !each.debts.isEmpty())) {
       return;
     }
     List<RowSurvey> surveys = jobs.map(partitions, each -> survey(each.pass.rows));

@@ -1,13 +1,11 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.owner.late.Snapshot;
-import io.causeline.wire.LossCause;
-import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.plan.Plan;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -77,7 +76,6 @@ final class Jobs {
     return IntStream.range(0, items.size()).mapToObj(made::get).toList();
   }
 
-
   void run(List<Job> jobs, boolean isBehind) {
     long lateUntil = stopwatch.getAsLong() + MICROS_FOR_LATE_SEARCHES;
     Team.Task task =
@@ -109,5 +107,4 @@ final class Jobs {
     int done = next;
     team.forEach(jobs.size() - done, (thread, item) -> task.run(thread, done + item));
   }
-
 }

@@ -1,31 +1,30 @@
 package io.causeline.engine.owner;
 
 import static io.causeline.engine.owner.late.Debts.CALM_MICROS;
-import io.causeline.wire.NodeRanges;
-import java.util.function.Predicate;
-import java.util.Objects;
-import java.util.Set;
-import java.util.HashSet;
-import io.causeline.engine.owner.late.Snapshot;
-import io.causeline.engine.owner.late.Debts;
-import io.causeline.engine.owner.late.Debt;
+
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.NodesById;
+import io.causeline.engine.owner.late.Debt;
+import io.causeline.engine.owner.late.Debts;
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Chunks;
 import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
+import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntPredicate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, follows and ends the {@link Partition}s' late passes. */
@@ -215,7 +214,9 @@ final class LateChecking {
     }
     long latest = debts.snapshots().get(debts.snapshots().size() - 1).slice;
     long dueAfter = Slices.of(Math.max(Timing.PROMISE, retentionMicros / 2));
-    if (partition.pass.nextSlice - latest >= dueAfter && pacing.hasTimeToSpare() && room.isAmple()) {
+    if (partition.pass.nextSlice - latest >= dueAfter
+        && pacing.hasTimeToSpare()
+        && room.isAmple()) {
       Snapshot spare = passes.snapshotOf(partition.pass);
       mayAddSpare = spare != null && spare.bytes.length() < LARGE_BYTES;
       add(partition, spare);

@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.KeptBytes;

@@ -1,7 +1,5 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.protocol.Silences;
-import java.util.ArrayList;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.loss.ClockErrors;
@@ -12,10 +10,12 @@ import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Silences;
 import io.causeline.report.NodeState;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Tells one pass's coverage what each slice lacks. */

@@ -1,21 +1,22 @@
 package io.causeline.engine.owner;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.Set;
-import io.causeline.engine.owner.late.Debt;
-import io.causeline.engine.owner.late.Snapshot;
+
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Loss;
+import io.causeline.engine.owner.late.Debt;
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A partition's last owner may have finished a late pass after its last checkpoint. Its gaps then

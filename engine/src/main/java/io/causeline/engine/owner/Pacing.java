@@ -8,11 +8,11 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Letters;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Measures how late a monitor is, once in each turn, and decides all that follows from that. As the
- * lag grows, late checking pauses, and then costly clauses give way. Beyond that, slices wait in the log.
+ * lag grows, late checking pauses, and then costly clauses give way. Beyond that, slices wait in
+ * the log.
  *
  * <p>Lag counts from the time at which a slice could be sealed. Waiting for a node, for a slow
  * handler or for a few long searches is no lag, since doing less would not shorten it. See
@@ -244,5 +244,4 @@ final class Pacing {
   boolean mayGiveWay() {
     return flood.mayGiveWay() || limits.mayGiveWay();
   }
-
 }

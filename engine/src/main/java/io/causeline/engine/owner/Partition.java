@@ -1,19 +1,17 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.owner.late.Snapshot;
-import io.causeline.engine.owner.late.Debts;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.owner.late.Debts;
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.Slices;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +45,6 @@ final class Partition {
   final long restoredThrough;
 
   long adoptedAt;
-
 
   /** How many nodes had handed in their spools when it last went back to before a recovery. */
   int nodesSalvaged;

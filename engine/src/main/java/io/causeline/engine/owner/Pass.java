@@ -236,7 +236,6 @@ final class Pass {
     return losses.hasJustSkipped() ? Slices.firstMicro(nextSlice) - 1 : 0;
   }
 
-
   /**
    * Goes on with the keys whose answers have come. A late pass leaves the rest of them to the next
    * turn once its time is up, since the present waits for this one to end.

@@ -1,11 +1,11 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.NodesById;
+import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.KeptBytes;
@@ -61,8 +61,8 @@ final class Passes {
   }
 
   /**
-   * A snapshot with no state, at a slice before the recovery. Its pass calls no gap of the lost time
-   * checked, since no roster has all the nodes that ran then.
+   * A snapshot with no state, at a slice before the recovery. Its pass calls no gap of the lost
+   * time checked, since no roster has all the nodes that ran then.
    */
   @Nullable Snapshot snapshotBeforeRecovery(Partition partition, long slice) {
     Pass pass =
@@ -99,8 +99,11 @@ final class Passes {
       ByteReader last = readers.get(readers.size() - 1);
       if (Snapshots.hasDebts(converted.get(0))) {
         readers.forEach(in -> partition.debts.read(in, room::keep));
-      } else if (last.int8() != 0 || last.int8() != 0) {
-        throw new WireException("an earlier release was still checking this partition late");
+      } else {
+        boolean hasCopy = last.int8() != 0;
+        if (hasCopy || last.int8() != 0) {
+          throw new WireException("an earlier release was still checking this partition late");
+        }
       }
       partition.gapPosition = last.varint();
     } catch (WireException unreadable) {

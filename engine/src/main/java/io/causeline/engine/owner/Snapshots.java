@@ -1,6 +1,5 @@
 package io.causeline.engine.owner;
 
-import io.causeline.wire.Pages;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordTypes;
@@ -12,6 +11,7 @@ import io.causeline.engine.state.RowSurvey;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

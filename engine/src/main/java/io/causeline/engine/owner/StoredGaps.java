@@ -81,14 +81,16 @@ public final class StoredGaps {
     if ((ranges != null && !ranges.contains(partition.number))
         || gap.checkedLate().containsKey(partition.number)) {
       return OptionalLong.empty();
-    } else if (gap.cause() == Cause.BEHIND || partition.checkedGaps.isDone(gap)) {
+    } else if (gap.cause() == Cause.BEHIND
+        // A late pass can be done before its monitor has closed the silence's gap.
+        || gap.cause() == Cause.NODE_SILENT
+        || partition.checkedGaps.isDone(gap)) {
       return proof.leftUnder(gap, partition);
     } else if (from > partition.adoptedAt) {
       return OptionalLong.empty();
-    } else if (gap.cause() == Cause.SKIPPED || gap.cause() == Cause.NODE_SILENT) {
+    } else if (gap.cause() == Cause.SKIPPED) {
       return proof.leftUnder(gap, partition);
-    } else if (!PASSING.contains(gap.cause())
-        || partition.debts.waitsForAny()) {
+    } else if (!PASSING.contains(gap.cause()) || partition.debts.waitsForAny()) {
       // The second look at these triggers comes only with the silent node's records.
       return OptionalLong.empty();
     }

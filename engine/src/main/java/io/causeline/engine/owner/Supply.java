@@ -52,7 +52,8 @@ final class Supply {
   private long followers;
 
   /** What {@code kept} has is not asked for. */
-  Supply(Request.Purpose purpose, EngineConfig config, LogStarts logStarts, @Nullable KeptCells kept) {
+  Supply(
+      Request.Purpose purpose, EngineConfig config, LogStarts logStarts, @Nullable KeptCells kept) {
     this.logStarts = logStarts;
     this.kept = kept;
     this.purpose = purpose;
@@ -93,7 +94,8 @@ final class Supply {
   }
 
   /**
-   * Drops what no pass needs any more, and asks for what is missing or overdue. The cells of the partitions that are {@code followers} come along.
+   * Drops what no pass needs any more, and asks for what is missing or overdue. The cells of the
+   * partitions that are {@code followers} come along.
    */
   void request(List<Pass> passes, long followers, Situation situation, Letters letters) {
     long room = Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1));

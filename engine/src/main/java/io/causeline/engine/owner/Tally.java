@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Gathers the matched patterns, the errors and the inexact counts that a monitor has yet to say, by rule. */
+/**
+ * Gathers the matched patterns, the errors and the inexact counts that a monitor has yet to say, by
+ * rule.
+ */
 final class Tally {
   private final Plan plan;
   private final Set<String> said = new HashSet<>();

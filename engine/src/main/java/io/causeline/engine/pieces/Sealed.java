@@ -1,8 +1,8 @@
 package io.causeline.engine.pieces;
 
-import io.causeline.wire.NodeRanges;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
+import io.causeline.wire.NodeRanges;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.List;

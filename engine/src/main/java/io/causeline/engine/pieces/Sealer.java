@@ -1,7 +1,5 @@
 package io.causeline.engine.pieces;
 
-import java.util.stream.IntStream;
-import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Announcement;
@@ -9,6 +7,7 @@ import io.causeline.engine.protocol.Extent;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
+import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -21,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.causeline.engine.story;
 
-import io.causeline.report.NodeState;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.host.RuleEdition;
@@ -12,6 +11,7 @@ import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.Span;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
+import io.causeline.report.NodeState;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;

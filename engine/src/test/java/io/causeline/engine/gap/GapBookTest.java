@@ -2,7 +2,6 @@ package io.causeline.engine.gap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.order.NodesById;
@@ -10,6 +9,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
@@ -49,7 +49,8 @@ class GapBookTest {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
         extent,
-        1, Silences.NONE,
+        1,
+        Silences.NONE,
         StatedErrors.NONE,
         Long.MAX_VALUE,
         announcements,

@@ -2,12 +2,12 @@ package io.causeline.engine.loss;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Recovered;
+import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -146,7 +146,8 @@ class RecentStatesTest {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
         extent,
-        0, Silences.NONE,
+        0,
+        Silences.NONE,
         StatedErrors.NONE,
         KEPT_MICROS,
         List.of(reached),
@@ -158,7 +159,15 @@ class RecentStatesTest {
   private static Outline lackingANode(long slice) {
     var extent = new Extent(slice, slice, IntList.of(1), 0, 0, new long[0]);
     return new Outline(
-        extent, 0, Silences.NONE, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], new long[0], List.of());
+        extent,
+        0,
+        Silences.NONE,
+        StatedErrors.NONE,
+        KEPT_MICROS,
+        List.of(),
+        new long[0],
+        new long[0],
+        List.of());
   }
 
   @Test

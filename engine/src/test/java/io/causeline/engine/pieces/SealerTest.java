@@ -2,14 +2,12 @@ package io.causeline.engine.pieces;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.protocol.Silences;
-import io.causeline.wire.NodeRanges;
-import java.util.stream.Stream;
 import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Announcement;
+import io.causeline.engine.protocol.Silences;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -17,12 +15,14 @@ import io.causeline.report.OpenSince;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.LossCause;
+import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 

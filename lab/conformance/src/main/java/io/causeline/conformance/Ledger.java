@@ -86,8 +86,8 @@ final class Ledger {
   }
 
   /**
-   * Stands for the overdue gap, which follows from the partitions' progress, and
-   * covers no more triggers than that does. It excuses lateness, but never a miss.
+   * Stands for the overdue gap, which follows from the partitions' progress, and covers no more
+   * triggers than that does. It excuses lateness, but never a miss.
    */
   void flagIfOverdue(String rule, long reachMicros, long now) {
     long checked = Math.max(allCheckedThrough(), Agents.JOINED_AT);

@@ -1,12 +1,12 @@
 package io.causeline.conformance;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.conformance.Agents.Arrival;
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.host.Timing;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -201,8 +201,8 @@ final class Monitors {
   }
 
   /**
-   * On a slow network the monitors
-   * may work on after the run for as long as they get further. Nothing may be missed in the end.
+   * On a slow network the monitors may work on after the run for as long as they get further.
+   * Nothing may be missed in the end.
    */
   private boolean isStillCatchingUp(long until) {
     long through = ledger.allCheckedThrough();

@@ -183,8 +183,7 @@ enum Twist {
           LATE_NODES);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
-  static final Set<Twist> DELAYS =
-      EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, STUCK_STEPS);
+  static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, STUCK_STEPS);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;

@@ -64,7 +64,8 @@ public record OldOverloadGap(
       head.overloadGap = new OldOverloadGap(ids, version, head.time, head.promisedThrough(), 0);
     } else {
       earlier.close(earlier.lateThrough, head, writing);
-      head.overloadGap = new OldOverloadGap(ids, version, earlier.behindAt, earlier.promisedBefore, 0);
+      head.overloadGap =
+          new OldOverloadGap(ids, version, earlier.behindAt, earlier.promisedBefore, 0);
     }
     head.advance(View.UNDER_OPEN_GAP, head.time - TOLD_BEHIND_MICROS);
   }

@@ -2,7 +2,6 @@ package io.causeline.ledger.store;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.ledger.Basis;
@@ -24,6 +23,7 @@ import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import io.causeline.wire.Sighting;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A write, as the Raft log holds it. Names and fields are part of the stored format. */

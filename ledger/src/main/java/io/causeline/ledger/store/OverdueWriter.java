@@ -27,7 +27,8 @@ final class OverdueWriter {
   private OverdueWriter() {}
 
   /** Call it before an entry's commands. Its time is about when the entry before it was stored. */
-  static void follow(Command.Entry entry, Head head, Supplier<View> view, Database.Writing writing) {
+  static void follow(
+      Command.Entry entry, Head head, Supplier<View> view, Database.Writing writing) {
     long now = Math.max(head.time, entry.time());
     long checked = Collections.min(head.checkedThrough);
     long checkedBefore = head.checkedBefore == 0 ? checked : head.checkedBefore;

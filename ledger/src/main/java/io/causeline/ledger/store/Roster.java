@@ -70,7 +70,14 @@ public final class Roster {
       long lateSince = status == Status.GONE ? old.lateSince() : 0;
       NodeState next =
           new NodeState(
-              id, old.name(), old.joinedAt(), status, since, old.begunAt(), old.origin(), lateSince);
+              id,
+              old.name(),
+              old.joinedAt(),
+              status,
+              since,
+              old.begunAt(),
+              old.origin(),
+              lateSince);
       store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
       follower.changed(old, next, writing);
     }

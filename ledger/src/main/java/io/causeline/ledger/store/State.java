@@ -2,9 +2,7 @@ package io.causeline.ledger.store;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
-import io.causeline.ledger.Ledger;
 import io.causeline.ledger.NamedSet;
-import io.causeline.ledger.migration.OldOverloadGap;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.SetVersion;
@@ -13,6 +11,7 @@ import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.migration.OldHead;
+import io.causeline.ledger.migration.OldOverloadGap;
 import io.causeline.ledger.store.Head.Outcome;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
@@ -252,7 +251,8 @@ public final class State {
       if (!webhooks.isOfRemoved(cursor.consumer())) {
         head.advance(cursor.consumer(), cursor.sequence());
       }
-    } else if (command instanceof Command.Flag flag && flag.through() == OldOverloadGap.UNTIL_CAUGHT_UP) {
+    } else if (command instanceof Command.Flag flag
+        && flag.through() == OldOverloadGap.UNTIL_CAUGHT_UP) {
       OldOverloadGap.open(flag.gaps(), this, writing);
     } else if (command instanceof Command.Flag flag) {
       flag.gaps().forEach(gaps::add);

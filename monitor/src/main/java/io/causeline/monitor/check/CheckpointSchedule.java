@@ -17,9 +17,6 @@ final class CheckpointSchedule {
   /** A monitor that is no busier than this replays fast, so its large ones need come no sooner. */
   private static final int LIGHT_PERCENT = 25;
 
-
-
-
   private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
 
   private final long[] dueAt = new long[Keys.PARTITIONS];

@@ -224,7 +224,10 @@ public final class KeyStage {
       findingsQueue.follow(now, view.overallCheckedThrough());
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {
-      around.counters().warn(Counters.Count.SKIPS, "checking is so late that the log has dropped unchecked time");
+      around
+          .counters()
+          .warn(
+              Counters.Count.SKIPS, "checking is so late that the log has dropped unchecked time");
     }
     workedThrough = engine.workedThrough();
     ownWorkDoneThrough = now - engine.ownLagMicros();

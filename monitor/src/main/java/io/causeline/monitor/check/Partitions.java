@@ -9,7 +9,6 @@ import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Pages;
-import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

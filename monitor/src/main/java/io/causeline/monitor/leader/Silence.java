@@ -1,6 +1,5 @@
 package io.causeline.monitor.leader;
 
-import java.util.concurrent.CompletableFuture;
 import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -11,14 +10,15 @@ import io.causeline.report.NodeState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
  * Says which nodes are late, silent, back or exited. Checking waits for a late one, and goes on
- * without a silent one. That costs a gap, so a node is blamed
- * only if this monitor could have heard of it. Only its agent or an operator says that one is gone:
- * a node that its cluster has removed may run on.
+ * without a silent one. That costs a gap, so a node is blamed only if this monitor could have heard
+ * of it. Only its agent or an operator says that one is gone: a node that its cluster has removed
+ * may run on.
  */
 public final class Silence {
   private static final long BACK_MICROS = 2 * Timing.RETRY;
@@ -57,7 +57,8 @@ public final class Silence {
   public void judge(View view, long now, long monotonic) {
     boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
     long checked = view.overallCheckedThrough();
-    boolean afterOutage = now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
+    boolean afterOutage =
+        now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
     for (NodeState node : view.roster()) {
       if (NodeMarks.hasEnded(node)) {
         advances.remove(node.id());
@@ -95,7 +96,8 @@ public final class Silence {
     } else if (!mayBlame || (arriving && afterOutage)) {
       // After an outage, which no silence can undo, a node gets the time to send its backlog.
     } else if (unheardFor > Timing.NODE_AWAITED
-        // A node that its cluster has removed, unheard since, gets only the time to change monitors.
+        // A node that its cluster has removed, unheard since, gets only the time to change
+        // monitors.
         || (unheardFor > Timing.AGENT_RESENDS && !arriving && mark.removedAt() > heard)) {
       if (mark.watermark() == 0 && Joins.mayBeUnread(node, checked)) {
         neverHeard.accept(node);

@@ -1,10 +1,10 @@
 package io.causeline.monitor.leader;
 
-import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Surroundings;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,7 +76,12 @@ public final class Staffing {
    * @param now on the monotonic clock
    */
   public void tick(
-      Ledger ledger, Map<String, MonitorState> live, NodeMarks marks, boolean leads, boolean starved, long now) {
+      Ledger ledger,
+      Map<String, MonitorState> live,
+      NodeMarks marks,
+      boolean leads,
+      boolean starved,
+      long now) {
     View view = ledger.view();
     Strain strain = strain(view, live, marks);
     List<String> workers = choose(view.workers(), live, starved ? Strain.OVERLOADED : strain, now);

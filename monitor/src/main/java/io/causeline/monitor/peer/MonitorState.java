@@ -49,12 +49,7 @@ public record MonitorState(
    * @param backlog how far they are behind, without waiting for nodes or replaying
    */
   public record Judging(
-      long held,
-      long awaited,
-      long frontier,
-      long needsFrom,
-      long waitsFrom,
-      long backlog) {
+      long held, long awaited, long frontier, long needsFrom, long waitsFrom, long backlog) {
     public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0);
 
     public boolean isFarBehind() {
@@ -86,8 +81,7 @@ public record MonitorState(
     int loadPercent = in.count();
     List<String> unheard = in.texts();
     var judging =
-        new Judging(
-            in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+        new Judging(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
     List<ChainTip> chains = new ArrayList<>(Keys.PARTITIONS);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       chains.add(ChainTip.read(in));

@@ -94,9 +94,9 @@ public final class PieceStore {
   }
 
   /**
-   * Returns whether the piece needs no further copy from here: it is held, or too old to be. A store
-   * that is full of a backlog, or cannot be trimmed, takes only what checking needs next. The rest
-   * stays with its agent.
+   * Returns whether the piece needs no further copy from here: it is held, or too old to be. A
+   * store that is full of a backlog, or cannot be trimmed, takes only what checking needs next. The
+   * rest stays with its agent.
    *
    * @param likelyRead false for a spare copy, which is read only after a failure
    */

@@ -1,9 +1,9 @@
 package io.causeline.monitor.store;
 
-import io.causeline.monitor.store.SegmentFiles.Caching;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.monitor.store.SegmentFiles.Caching;
 import io.causeline.wire.BatchHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -263,10 +263,10 @@ final class Segments {
 
   /**
    * Drops the oldest segments while they are too many or too old, and one more if the disk needs
-   * room. It returns the latest time at which a dropped piece
-   * begins, or 0.
+   * room. It returns the latest time at which a dropped piece begins, or 0.
    */
-  long expire(long keepFrom, long checkedThrough, boolean keepsUnchecked, boolean needsRoom) throws IOException {
+  long expire(long keepFrom, long checkedThrough, boolean keepsUnchecked, boolean needsRoom)
+      throws IOException {
     List<Long> expired = new ArrayList<>();
     long dropped = 0;
     synchronized (this) {
@@ -277,7 +277,8 @@ final class Segments {
         long piecesMax = limits.pieces() * (replayed ? REPLAYED_FACTOR : 1);
         boolean tooMany = (tooLarge && oldest.memory == null) || totalPieces > piecesMax;
         // What an earlier run left may be more than this one has room for.
-        boolean stays = keepsUnchecked && oldest.newestSince > checkedThrough && (isLoaded() || !isFull());
+        boolean stays =
+            keepsUnchecked && oldest.newestSince > checkedThrough && (isLoaded() || !isFull());
         if (stays || (!tooMany && oldest.newestSince >= keepFrom)) {
           break;
         }

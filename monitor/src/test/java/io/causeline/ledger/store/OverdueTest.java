@@ -166,7 +166,8 @@ class OverdueTest {
     Map<Integer, Long> open =
         times.keySet().stream().collect(toMap(it -> it, it -> time(Math.min(through, 30))));
     var openSince = new OpenSince(Map.of("endless", open));
-    store.submit(new Findings(List.of(), List.of(), List.of(), times, Map.of(), openSince), time(at));
+    store.submit(
+        new Findings(List.of(), List.of(), List.of(), times, Map.of(), openSince), time(at));
   }
 
   private void pulse(double at) {

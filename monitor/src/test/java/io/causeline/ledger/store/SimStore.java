@@ -2,7 +2,6 @@ package io.causeline.ledger.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Map;
 import io.causeline.ledger.CurrentArchive;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
@@ -23,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;

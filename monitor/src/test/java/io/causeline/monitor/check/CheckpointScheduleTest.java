@@ -2,21 +2,17 @@ package io.causeline.monitor.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class CheckpointScheduleTest {
   private static final long SECOND = 1_000_000;
 
-  private static final CheckpointSchedule.Pace USUAL =
-      CheckpointSchedule.Pace.of(false, 26);
-
+  private static final CheckpointSchedule.Pace USUAL = CheckpointSchedule.Pace.of(false, 26);
 
   @Test
   void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds() {

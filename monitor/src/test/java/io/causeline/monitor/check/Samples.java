@@ -1,7 +1,7 @@
 package io.causeline.monitor.check;
 
-import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.Overdue;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;

@@ -154,8 +154,7 @@ class StaffingTest {
     for (String name : List.of("a", "b", "c")) {
       live.put(
           name,
-          new MonitorState(
-              true, true, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
+          new MonitorState(true, true, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
     }
 
     assertThat(after(1)).isEqualTo(ALL);

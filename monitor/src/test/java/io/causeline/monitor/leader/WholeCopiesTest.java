@@ -94,8 +94,7 @@ class WholeCopiesTest {
     var judgesAll = new MonitorState.Judging(-1, 0, 0, 0, 0, 0);
     live.put(
         "a",
-        new MonitorState(
-            true, true, true, true, 0, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
+        new MonitorState(true, true, true, true, 0, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
     stands("b", true, false, ChainTip.NONE_OF_ANY);
     assertThat(after(60)).isEmpty();
 
@@ -116,14 +115,7 @@ class WholeCopiesTest {
     live.put(
         name,
         new MonitorState(
-            true,
-            true,
-            diskFails,
-            hasItsShare,
-            0,
-            List.of(),
-            MonitorState.Judging.NONE,
-            chains));
+            true, true, diskFails, hasItsShare, 0, List.of(), MonitorState.Judging.NONE, chains));
   }
 
   private Set<Object> after(int seconds) {

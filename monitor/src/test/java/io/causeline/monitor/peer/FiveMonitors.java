@@ -16,14 +16,7 @@ public final class FiveMonitors implements PeerLinks {
 
   private static final MonitorState STORING =
       new MonitorState(
-          true,
-          true,
-          false,
-          true,
-          0,
-          List.of(),
-          MonitorState.Judging.NONE,
-          ChainTip.NONE_OF_ANY);
+          true, true, false, true, 0, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
 
   public final List<Sent> sent = new ArrayList<>();
   public final Set<String> backedUp = new HashSet<>();
@@ -43,7 +36,8 @@ public final class FiveMonitors implements PeerLinks {
     var times = new Heartbeat.Times(0, now, 0, 0, 0, 0);
     for (String name : MEMBERS.subList(1, MEMBERS.size())) {
       if (!unheard.contains(name)) {
-        peers.heard(name, new Heartbeat(times, 0, 0, 0, 0, Listening.NEVER, STORING, List.of(), null));
+        peers.heard(
+            name, new Heartbeat(times, 0, 0, 0, 0, Listening.NEVER, STORING, List.of(), null));
       }
     }
     peers.tick();

@@ -21,14 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AssignmentTest {
   private static final MonitorState STORING =
       new MonitorState(
-          true,
-          true,
-          false,
-          true,
-          0,
-          List.of(),
-          MonitorState.Judging.NONE,
-          ChainTip.NONE_OF_ANY);
+          true, true, false, true, 0, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
 
   @Test
   void anyTwoOfFiveLeaveTheirPartitionsAndSlicesEvenlyToTheRest() {

@@ -138,11 +138,11 @@ final class Faults {
   /** One node after another holds its batches back for 2 to 8 s, so that some always do. */
   void delayNodes(long lasting) {
     List<SimAgent> nodes = List.copyOf(world.agents.subList(0, 3));
-    for (int turn = 0; turn * 3 * SECOND < lasting; turn++) {
+    for (int turn = 0; 3 * SECOND * turn < lasting; turn++) {
       SimAgent node = nodes.get(turn % nodes.size());
       long delay = dice.between(2 * SECOND, 8 * SECOND);
       timeline.after(
-          turn * 3 * SECOND,
+          3 * SECOND * turn,
           () -> {
             tell(node.name + " holds its batches back", delay);
             node.holdBatchesFor(delay);

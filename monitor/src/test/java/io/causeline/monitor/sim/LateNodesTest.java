@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checking waits for a node whose records are late, for as long as reports can still be in time. */
+/**
+ * Checking waits for a node whose records are late, for as long as reports can still be in time.
+ */
 class LateNodesTest {
   private final World world = new World(3);
 

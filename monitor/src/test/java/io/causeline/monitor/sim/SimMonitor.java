@@ -20,7 +20,6 @@ import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -131,7 +130,9 @@ final class SimMonitor {
     Jvm() {
       Peers peers = new Peers(name, world.names(), this::monotonic);
       var around = new Surroundings(this::monotonic, clock, ledger, peers, this::send, counters);
-      var log = new PieceStore.Limits(16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
+      var log =
+          new PieceStore.Limits(
+              16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
       stages = new Stages(around, this, new Stages.Limits(log, 16 << 20));
     }
 

@@ -4,21 +4,20 @@ import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.report.Cause;
-import java.util.Set;
 import io.causeline.monitor.peer.CopyCounts;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Topic;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import io.causeline.wire.LossCause;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -204,7 +203,10 @@ class SingleFaultsTest {
     pass(30 * SECOND);
 
     List<Gap> overdue =
-        earlier.stream().map(world.ledger.gaps::get).filter(it -> it.cause() == Cause.BEHIND).toList();
+        earlier.stream()
+            .map(world.ledger.gaps::get)
+            .filter(it -> it.cause() == Cause.BEHIND)
+            .toList();
     for (Gap gap : world.ledger.gaps.values()) {
       long from = Times.micros(gap.from());
       if (from < passed - 3 * SECOND && !earlier.contains(gap.id())) {
@@ -240,7 +242,7 @@ class SingleFaultsTest {
   }
 
   @Test
-  void aRunThatWasUnheardHasAllItsGapsThoughItsFirstBatchIsPutAside() {
+  void aRunThatWasUnheardHasAllItsGapsThoughCheckingIsBehind() {
     world.monitors.forEach(it -> it.keysStandStill = true);
     pass(SECOND);
     world.addAgent().unheardMicros = 15 * SECOND;
@@ -252,7 +254,7 @@ class SingleFaultsTest {
     world.monitors.forEach(it -> it.keysStandStill = false);
     pass(60 * SECOND);
 
-    assertThat(world.ledger.gaps.values()).anyMatch(gap -> !gap.checkedLate().isEmpty());
+    assertThat(world.ledger.gaps.values()).anyMatch(gap -> gap.cause() == Cause.BEHIND);
     assertThat(startsOfUnheardGaps()).isEqualTo(starts);
     assertThat(world.ledger.gaps.values()).noneMatch(gap -> gap.to() == null);
   }

@@ -2,10 +2,10 @@ package io.causeline.monitor.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.monitor.store.SegmentFiles.Caching;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.sim.SimDisk;
+import io.causeline.monitor.store.SegmentFiles.Caching;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Slices;

@@ -2,12 +2,12 @@ package io.causeline.engine.owner.late;
 
 import static java.util.Comparator.comparingLong;
 
-import io.causeline.wire.NodeRanges;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.late.Debt.State;
 import io.causeline.engine.state.KeptBytes;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
@@ -219,7 +219,8 @@ public final class Debts {
       }
     }
     others.removeIf(
-        debt -> debt.state == State.FEARED && !mayGiveWay && frontier > debt.until + Timing.PROMISE);
+        debt ->
+            debt.state == State.FEARED && !mayGiveWay && frontier > debt.until + Timing.PROMISE);
     if (!isEmpty() && waiting.isEmpty()) {
       snapshots.retainAll(notWaiting().map(this::baseOf).distinct().toList());
     }
@@ -235,7 +236,8 @@ public final class Debts {
 
   /** Whether a late pass from {@link #start} would pay something now. */
   public boolean isWorthALatePass(long frontier) {
-    return others.stream().anyMatch(it -> it.state == State.DUE && frontier - it.until >= CALM_MICROS)
+    return others.stream()
+            .anyMatch(it -> it.state == State.DUE && frontier - it.until >= CALM_MICROS)
         && Objects.requireNonNull(start()).slice < stopsAt();
   }
 
@@ -292,7 +294,8 @@ public final class Debts {
     Snapshot first = snapshots.get(0);
     if (!first.equals(oldest)) {
       first.gaps.addAll(oldest.gaps);
-      others.removeIf(debt -> debt.fromSlice < first.slice && Slices.of(debt.until) < first.slice - 1);
+      others.removeIf(
+          debt -> debt.fromSlice < first.slice && Slices.of(debt.until) < first.slice - 1);
       all().forEach(debt -> debt.fromSlice = Math.max(debt.fromSlice, first.slice));
     }
   }
@@ -306,7 +309,10 @@ public final class Debts {
   }
 
   private @Nullable Debt find(int node, State state) {
-    return others.stream().filter(it -> it.node == node && it.state == state).findAny().orElse(null);
+    return others.stream()
+        .filter(it -> it.node == node && it.state == state)
+        .findAny()
+        .orElse(null);
   }
 
   private @Nullable Debt ofSearches() {

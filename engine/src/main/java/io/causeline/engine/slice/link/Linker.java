@@ -1,6 +1,5 @@
 package io.causeline.engine.slice.link;
 
-import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -17,6 +16,7 @@ import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.NameRecord;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Renumbering;
+import io.causeline.engine.protocol.Silences;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.protocol.WitnessHints;

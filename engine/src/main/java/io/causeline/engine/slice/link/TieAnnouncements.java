@@ -97,7 +97,9 @@ final class TieAnnouncements {
     for (int node : groups.followers()) {
       all.add(announcement(Announcement.Kind.TIED, node, tiedAt, groups.of(node)));
     }
-    partedBy.int2LongEntrySet().removeIf(it -> it.getLongValue() == 0 && silent.contains(it.getIntKey()));
+    partedBy
+        .int2LongEntrySet()
+        .removeIf(it -> it.getLongValue() == 0 && silent.contains(it.getIntKey()));
     for (int peer : partedBy.keySet()) {
       all.add(
           announcement(
