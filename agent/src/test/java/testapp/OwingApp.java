@@ -37,7 +37,7 @@ public final class OwingApp {
     system.deadLetters().tell(new AllBlocked(), ActorRef.noSender());
   }
 
-  /** An entity's factory runs in its shard, so what it sends counts as the framework's. */
+  /** An entity's factory runs in its shard, as a continuation of the first message. */
   private static void sendFromFactory(ActorSystem system, ActorRef listener) {
     Cluster cluster = Cluster.get(system);
     cluster.join(cluster.selfAddress());

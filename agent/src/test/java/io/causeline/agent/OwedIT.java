@@ -48,11 +48,11 @@ class OwedIT {
   }
 
   @Test
-  void theFrameworksSendIsWrittenThoughTheStepIsStillOwed() {
+  void aFactorysSendIsWrittenThoughTheStepIsStillOwed() {
     assertThat(whileBlocked.all())
         .filteredOn(entry -> entry.message().equals("Hello"))
-        .map(entry -> entry.kind() + " " + entry.actorId())
-        .containsExactly("ROOT (framework)", "ROOT (framework)");
+        .map(entry -> entry.kind() + " " + entry.role().nature())
+        .containsExactly("SEND RELAY", "SEND RELAY");
   }
 
   @ParameterizedTest
