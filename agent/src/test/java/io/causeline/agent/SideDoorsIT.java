@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event that a rule names is recorded, or owned up to, by whichever way it happens. */
 class SideDoorsIT {
@@ -123,7 +123,7 @@ class SideDoorsIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "envelope-proxy", withExceptions = AssertionError.class)
   void soIsThatOfOneThatOnlyAnotherNodesExtractorTakesOut() {
     assertOwnedUpTo("Spice", 1);
   }

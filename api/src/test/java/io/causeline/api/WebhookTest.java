@@ -33,10 +33,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A webhook on a real ledger and socket, with a clock that the test moves. */
 @Timeout(60)
@@ -253,7 +253,7 @@ class WebhookTest {
 
   /** The open find K9-hundred. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "K9-hundred", withExceptions = AssertionError.class)
   void overAHundredReportsThatTheReceiverFailsOnBlockNoOther() {
     status = body -> body.contains("poison") ? 500 : 204;
     monitor.store(Samples.reports(91_000, 101, "poison"));

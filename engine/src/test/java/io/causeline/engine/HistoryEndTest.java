@@ -12,10 +12,10 @@ import io.causeline.rules.RuleException;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What comes for a key after the end of its history has freed its events. */
 class HistoryEndTest {
@@ -175,7 +175,7 @@ class HistoryEndTest {
 
   /** The open find rules-11b-wait. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "rules-11b-wait", withExceptions = AssertionError.class)
   void aTriggerAfterAForgottenEndHasItsGapAtOnce() throws RuleException {
     Scene scene = new Scene(Freight.PAID);
     Scene.Entity yard = scene.east.start("Yard", 1);

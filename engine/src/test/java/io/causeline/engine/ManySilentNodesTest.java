@@ -10,14 +10,14 @@ import io.causeline.rules.RuleException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManySilentNodesTest {
   private static final long START = 1_000_000_000;
 
   /** The open find review-4-unbounded. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "review-4-unbounded", withExceptions = AssertionError.class)
   void aCheckpointDoesNotGrowWithEveryDeadNode() throws RuleException {
     assertThat(checkpointBytes(8_000)).isLessThan(2 * checkpointBytes(2_000));
   }

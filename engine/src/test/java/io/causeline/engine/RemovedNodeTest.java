@@ -14,9 +14,9 @@ import io.causeline.rules.RuleException;
 import java.time.Instant;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west node falls silent and is removed from its cluster. It may run on, and join again. */
 class RemovedNodeTest {
@@ -204,7 +204,7 @@ class RemovedNodeTest {
 
   /** The open find gale-3-declared. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "gale-3-declared", withExceptions = AssertionError.class)
   void itsReturnWithADeclaredLossUndoesNoVerdict() throws RuleException {
     assertThatItsReturnUndoesNothing(false);
   }

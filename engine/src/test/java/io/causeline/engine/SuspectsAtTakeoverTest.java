@@ -14,7 +14,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Suspects that are in no checkpoint are cleared by the next owner, which reads the ledger. */
 class SuspectsAtTakeoverTest {
@@ -91,7 +91,7 @@ class SuspectsAtTakeoverTest {
 
   /** The open find core-6-twice. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "core-6-twice", withExceptions = AssertionError.class)
   void theyAreClearedThoughTheNextOwnerDiesBeforeItHasReadThem() {
     suspectCorrectFlows(100);
     scene.west.becomes(Status.LIVE);

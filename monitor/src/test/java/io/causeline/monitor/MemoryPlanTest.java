@@ -3,7 +3,7 @@ package io.causeline.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryPlanTest {
   private static final long GB = 1 << 30;
@@ -24,7 +24,7 @@ class MemoryPlanTest {
 
   /** heap-sum. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "heap-sum", withExceptions = AssertionError.class)
   void allBudgetsCanBeFullAtOnce() {
     MemoryPlan plan = new MemoryPlan(GB / 4, 8 * GB);
     long slices = plan.sliceBytes() + 5 * plan.sliceCellBytes() + 200 * plan.pieces();

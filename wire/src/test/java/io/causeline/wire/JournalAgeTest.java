@@ -3,9 +3,9 @@ package io.causeline.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JournalAgeTest {
   private static final long NOON = 1_800_000_000_000L;
@@ -26,7 +26,7 @@ class JournalAgeTest {
 
   /** The open find skew-5-writer. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "skew-5-writer", withExceptions = AssertionError.class)
   void aWriteLiesWithinItsBoundsThoughItsWritersClockWasSlow() {
     long age = JournalAge.of(NOON - 600_000, NOON, NOON);
     assertThat(JournalAge.writtenBy(NOON * 1_000, age) / 1_000).isGreaterThanOrEqualTo(NOON);

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final long LEADER_AHEAD = 1_800_000_000_000_000L;
@@ -146,7 +146,7 @@ class ClusterClockTest {
 
   /** The open find skew-1-two. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "skew-1-two", withExceptions = AssertionError.class)
   void keepsItsPaceWithOnlyTwoClocks() {
     keepsThePaceOfMostClocksWhileEachIsSlewedInTurn(2, 12);
   }

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Monitors' clocks that exchange heartbeats. The first leads. */
 class FrozenMonitorsTest {
@@ -98,7 +98,7 @@ class FrozenMonitorsTest {
 
   /** This breaks an assumption: thaw-2-most. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "thaw-2-most", withExceptions = AssertionError.class)
   void norDoVeryBriefOnesOfMostMonitors() {
     start(5);
     theTimeGoesOnThrough30Freezes(machines.subList(1, 4), 10, 1107);

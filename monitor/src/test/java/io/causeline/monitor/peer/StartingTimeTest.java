@@ -6,7 +6,7 @@ import io.causeline.report.Outage;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartingTimeTest {
   private static final long SECOND = 1_000_000;
@@ -68,7 +68,7 @@ class StartingTimeTest {
 
   /** The open find skew-3-length. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "skew-3-length", withExceptions = AssertionError.class)
   void clocksThatAreBehindDoNotShortenTheOutage() {
     long behind = STOPPED - HOUR;
     assertThat(time.choose(behind, List.of(behind), STOPPED, false, true)).hasValue(NOON);

@@ -12,10 +12,10 @@ import io.causeline.report.Gap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One slice or one key harms every monitor that takes it up. */
 class DeadlyInputTest {
@@ -78,7 +78,7 @@ class DeadlyInputTest {
 
   /** blame-heavy. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "blame-heavy", withExceptions = AssertionError.class)
   void norDoTwoThatAreKilledAtWorkWhichLooksDeadly() {
     begin(Kind.SLICE, Harm.ONLY_LOOKS_DEADLY);
     pass(20 * SECOND);

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Edits of the rules during silences, overloads, takeovers and outages. Replays and late passes
@@ -29,7 +29,7 @@ class PassedTimeTest {
 
   /** The open find K4-repeated. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  @ExpectedToFail(value = "K4-repeated", withExceptions = AssertionError.class)
   void aLatePassStatesNoNewGapForOldTime() {
     assertThat(play(11).repeatedGaps).isZero();
   }
