@@ -24,7 +24,9 @@ A rule whose `when` is misspelt has no trigger to doubt, so the leader keeps a g
 
 **A plug-in's class** is on no class path, so a right rule on one that was never sent kept its gap for good. A JVM that lacks a name now also looks among its loaded classes, after 1, 2 and 4 s and so on, and then each minute.
 
-**Services start apart.** A JVM that lacks another service's classes opens the gap after 5 s. When the class comes, the gap closes as checked with nothing left. `gate` passes over such gaps, since a build's modules run one after another.
+**Services start apart.** A JVM that lacks another service's classes opens the gap after 5 s. At first it only closed when the class came, as checked with nothing left. So `lab/services`, a healthy run whose services start in turn, had a gap.
+Until the class comes, nothing tells a late service from a misspelling, and a longer wait would only move that line. So the gap is now withdrawn afterwards, which counts as no deletion.
+`gate` also passes over the gaps of single triggers that showed no suspect, since a build's modules run one after another.
 
 ## connectors-17b
 

@@ -132,7 +132,7 @@ with ProgramRun(rules(), "Quay.java") as run:
     quay.tell("paid late")
     wait_for(lambda: sum(it["bindings"].get("k") == "late" for it in run.read("reports")) >= 2, 12)
     reports, gaps = run.read("reports"), run.read("gaps")
-    if len(reported("seized")) != 1 or any("seized" in it["rules"] and not it["to"] for it in gaps):
+    if len(reported("seized")) != 1 or any("seized" in it["rules"] for it in gaps):
         faults.append("a later deploy does not work")
     if reported("cleared") != ["late"] or reported("stamped") != ["late"]:
         faults.append("the classes of a service that has ended are forgotten")

@@ -490,6 +490,7 @@ class ApiTest {
       throws IOException {
     List<String> lines = new ArrayList<>(List.of(request + " HTTP/1.0"));
     lines.addAll(List.of(headers));
+    lines.add(Requests.BASIS + ": " + monitor.ledger().latestChange());
     lines.addAll(List.of("Content-Length: " + body.length(), "", body));
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.getOutputStream().write(String.join("\r\n", lines).getBytes(UTF_8));

@@ -10,12 +10,12 @@ import java.util.List;
  *
  * @param refusedMethods the latest that an agent has not let a rule call, named as in its option
  * @param foundNames the latest that some JVM has had a class or an entity type for
- * @param openGaps those of rules that write any other
+ * @param gaps those of rules that write any other: the open ones, and those to be withdrawn
  */
-public record AgentNotes(List<String> refusedMethods, List<String> foundNames, List<Gap> openGaps) {
+public record AgentNotes(List<String> refusedMethods, List<String> foundNames, List<Gap> gaps) {
   public static final AgentNotes NONE = new AgentNotes(List.of(), List.of(), List.of());
 
-  /** How the id of one of the {@link #openGaps} begins. */
+  /** How the id of one of the {@link #gaps} begins. */
   public static final String GAP = "unknown-class-";
 
   private static final int METHODS_MAX = 200;
@@ -25,9 +25,9 @@ public record AgentNotes(List<String> refusedMethods, List<String> foundNames, L
   public AgentNotes with(Sighting sighting) {
     String name = sighting.type();
     if (sighting.tellsOfRefusedMethod() && !refusedMethods.contains(name)) {
-      return new AgentNotes(latest(refusedMethods, name, METHODS_MAX), foundNames, openGaps);
+      return new AgentNotes(latest(refusedMethods, name, METHODS_MAX), foundNames, gaps);
     } else if (sighting.tellsOfFoundName() && !foundNames.contains(name)) {
-      return new AgentNotes(refusedMethods, latest(foundNames, name, NAMES_MAX), openGaps);
+      return new AgentNotes(refusedMethods, latest(foundNames, name, NAMES_MAX), gaps);
     }
     return this;
   }
@@ -37,12 +37,18 @@ public record AgentNotes(List<String> refusedMethods, List<String> foundNames, L
     if (!gap.id().startsWith(GAP)) {
       return this;
     }
-    List<Gap> open = new ArrayList<>(openGaps);
-    open.removeIf(other -> other.id().equals(gap.id()));
-    if (gap.to() == null) {
-      open.add(gap);
+    List<Gap> kept = new ArrayList<>(withoutGap(gap.id()).gaps);
+    if (gap.to() == null || !gap.checkedLate().isEmpty()) {
+      kept.add(gap);
     }
-    return new AgentNotes(refusedMethods, foundNames, List.copyOf(open));
+    return new AgentNotes(refusedMethods, foundNames, List.copyOf(kept));
+  }
+
+  public AgentNotes withoutGap(String id) {
+    return !id.startsWith(GAP)
+        ? this
+        : new AgentNotes(
+            refusedMethods, foundNames, gaps.stream().filter(it -> !it.id().equals(id)).toList());
   }
 
   /** Adds to a rule's error the option that would mend it, if it is about a refused method. */

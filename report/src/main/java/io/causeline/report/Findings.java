@@ -8,7 +8,7 @@ import java.util.Map;
  * What a monitor has found since it last said. The ledger stores it as a whole and in order, so
  * that {@code checkedThrough} never runs ahead of the reports and gaps that it vouches for.
  *
- * @param cleared ids of suspects that turned out to hold
+ * @param cleared ids of suspects that turned out to hold, or of a gap for a class that has come
  * @param checkedThrough for each partition that the monitor acts for, microseconds of cluster time
  * @param counts by rule name, to be added: the patterns that have matched, and the errors
  * @param totals by partition, its triggers and verdicts

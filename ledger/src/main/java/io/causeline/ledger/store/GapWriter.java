@@ -101,6 +101,32 @@ public final class GapWriter {
     if (old == null || old.gap().to() == null) {
       return;
     }
+    remove(id, old);
+    head.deleted(
+        old.gap().rules(),
+        Times.micros(old.gap().to()),
+        old.gap().isOfMissingRecords(),
+        old.sequence(),
+        new View.Missed(0, 1),
+        cursor -> byCursor.apply(cursor).wantsGap(old.gap(), rules));
+  }
+
+  /** Takes back a closed gap that hid nothing, unless a webhook has yet to get its end. */
+  void withdraw(String id, Function<String, Audience> byCursor, StoredRules rules) {
+    StoredGap old = writing.get(Layout.gap(id), StoredGap.class);
+    if (old != null
+        && old.gap().to() != null
+        && head.cursors.keySet().stream()
+            .noneMatch(
+                it ->
+                    head.isUnread(old.sequence(), it)
+                        && byCursor.apply(it).wantsGap(old.gap(), rules))) {
+      remove(id, old);
+    }
+  }
+
+  private void remove(String id, StoredGap old) {
+    head.agentNotes = head.agentNotes.withoutGap(id);
     for (String suspect : writing.keysUnder(Layout.suspectsOf(id))) {
       writing.delete(Layout.suspectsOf(id) + suspect);
       List<String> others = new ArrayList<>(writing.texts(Layout.gapsOf(suspect)));
@@ -117,13 +143,6 @@ public final class GapWriter {
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
     UnendedGaps.forget(id, writing);
-    head.deleted(
-        old.gap().rules(),
-        Times.micros(old.gap().to()),
-        old.gap().isOfMissingRecords(),
-        old.sequence(),
-        new View.Missed(0, 1),
-        cursor -> byCursor.apply(cursor).wantsGap(old.gap(), rules));
     incidents.remove(old.gap());
   }
 

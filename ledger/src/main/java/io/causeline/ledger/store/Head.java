@@ -175,13 +175,16 @@ public final class Head implements Cloneable {
     Map<String, View.Missed> now = new HashMap<>(missed);
     cursors.forEach(
         (consumer, read) -> {
-          boolean isUnread =
-              read < change || asideChanges.getOrDefault(consumer, List.of()).contains(change);
-          if (isUnread && isOwedTo.test(consumer)) {
+          if (isUnread(change, consumer) && isOwedTo.test(consumer)) {
             now.merge(consumer, one, View.Missed::plus);
           }
         });
     missed = Map.copyOf(now);
+  }
+
+  boolean isUnread(long change, String consumer) {
+    return cursors.getOrDefault(consumer, change) < change
+        || asideChanges.getOrDefault(consumer, List.of()).contains(change);
   }
 
   public void advance(String cursor, long to) {

@@ -1,6 +1,7 @@
 package io.causeline.ledger.store;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.NamedSet;
 import io.causeline.ledger.RefusedException;
@@ -139,6 +140,9 @@ public final class State {
     } else if (command instanceof Command.Submit submit) {
       FindingsWriter.add(
           UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
+      submit.findings().cleared().stream()
+          .filter(id -> id.startsWith(AgentNotes.GAP))
+          .forEach(id -> gaps.withdraw(id, webhooks.audiences(), rules.current()));
     } else if (command instanceof Command.NotePeers told) {
       peers.note(told.news(), new StoredPeers(this, writing));
     } else if (command instanceof Command.PeerGone gone) {

@@ -34,12 +34,14 @@ import java.util.stream.Stream;
 
 /**
  * Keeps a gap open for each rule that may hold only because it names a class that no JVM has had.
- * Such a rule may have no trigger at all, so no engine would flag it.
+ * Such a rule may have no trigger at all, so no engine would flag it. If the class comes after all,
+ * the rule has missed nothing, and the gap is withdrawn.
  */
 public final class UnknownClasses {
   /** So long after a JVM has the rules, the ledger has its names. Services start apart, too. */
   private static final long TOLD_WITHIN_MICROS = 5_000_000;
 
+  private static final long WITHDRAWN_AFTER_MICROS = 1_000_000;
   private static final long LOOK_EVERY_MICROS = 250_000;
   private static final Map<Integer, Long> NOTHING_LEFT =
       IntStream.range(0, Keys.PARTITIONS).boxed().collect(Collectors.toMap(it -> it, it -> 0L));
@@ -50,6 +52,7 @@ public final class UnknownClasses {
   private CompletableFuture<?> step = CompletableFuture.completedFuture(null);
   private volatile Set<String> soughtInCatalog = Set.of();
   private long lookedAt;
+  private long withdrawnAt;
 
   /** {@code reader} may wait for the ledger. */
   public UnknownClasses(Ledger ledger, Executor reader) {
@@ -71,9 +74,30 @@ public final class UnknownClasses {
       return;
     }
     List<Gap> changed = changes(view, rules, now);
-    if (!changed.isEmpty()) {
-      step = ledger.submit(new Findings(List.of(), changed, List.of(), Map.of(), Map.of()));
+    List<String> needless = needless(view, now);
+    if (!changed.isEmpty() || !needless.isEmpty()) {
+      step = ledger.submit(new Findings(List.of(), changed, needless, Map.of(), Map.of()));
     }
+  }
+
+  /**
+   * The gaps whose classes have come. Whoever follows the feed has first had time to see them end.
+   */
+  private List<String> needless(View view, long now) {
+    if (Math.abs(now - withdrawnAt) < WITHDRAWN_AFTER_MICROS) {
+      return List.of();
+    }
+    List<String> ids =
+        view.storage().agentNotes().gaps().stream()
+            .filter(it -> it.to() != null && now - Times.micros(it.to()) > WITHDRAWN_AFTER_MICROS)
+            .map(Gap::id)
+            .toList();
+    withdrawnAt = ids.isEmpty() ? withdrawnAt : now;
+    return ids;
+  }
+
+  private static List<Gap> openGaps(View view) {
+    return view.storage().agentNotes().gaps().stream().filter(it -> it.to() == null).toList();
   }
 
   /** A service may have ended before any rule named its classes. */
@@ -101,7 +125,7 @@ public final class UnknownClasses {
     AgentNotes notes = view.storage().agentNotes();
     Map<String, Gap> due = gapsDue(view, rules, now);
     List<Gap> changed = new ArrayList<>();
-    for (Gap open : notes.openGaps()) {
+    for (Gap open : openGaps(view)) {
       if (due.remove(open.id()) == null) {
         Gap closed = open.endingAt(Times.instant(now));
         // A class that was only deployed late can have had no event before.
@@ -121,7 +145,7 @@ public final class UnknownClasses {
     if (unknown.isEmpty()) {
       return due;
     }
-    List<Gap> open = view.storage().agentNotes().openGaps();
+    List<Gap> open = openGaps(view);
     for (var installed : rules.rules().rules()) {
       Rule rule = installed.rule();
       long since =
