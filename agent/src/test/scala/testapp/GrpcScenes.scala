@@ -8,6 +8,7 @@ import java.io.{ByteArrayInputStream, InputStream}
 import java.net.InetSocketAddress
 import java.util.{List => JavaList, Map => JavaMap}
 import java.util.concurrent.LinkedBlockingQueue
+import scala.language.existentials
 import scala.util.Try
 import testapp.CallClaims._
 
@@ -46,12 +47,27 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
     def onCompleted(): Unit = marks.add()
   }
 
+  // Netty's builders have other superclasses in older releases, so only the base types are named.
+  private def serverBuilder(served: ServerServiceDefinition): ServerBuilder[_] = {
+    val builder: ServerBuilder[_] = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+    builder.addService(served)
+    builder
+  }
+
+  private def channelBuilder(server: Server): ManagedChannelBuilder[_] = {
+    val builder: ManagedChannelBuilder[_] = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort)
+    builder.usePlaintext()
+    builder
+  }
+
   def playAll(): Unit = for (direct <- List(false, true)) {
-    val builder = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(service)
-    val server = (if (direct) builder.directExecutor() else builder).build().start()
+    val builder = serverBuilder(service)
+    if (direct) builder.directExecutor()
+    val server = builder.build().start()
     def connect(): Channel = {
-      val channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort).usePlaintext()
-      (if (direct) channel.directExecutor() else channel).build()
+      val channel = channelBuilder(server)
+      if (direct) channel.directExecutor()
+      channel.build()
     }
     // A channel's first call waits for its addresses.
     for ((name, scene) <- scenes) {
@@ -65,12 +81,14 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
     val handlers = new LinkedBlockingQueue[StreamObserver[String] => Unit]
     val scripted = ServerServiceDefinition.builder("Test")
       .addMethod(unary, ServerCalls.asyncUnaryCall[String, String]((_, response) => take(handlers)(response)))
-    val server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(scripted.build()).build().start()
+    val server = serverBuilder(scripted.build()).build().start()
     val policy = JavaMap.of[String, Any]("maxAttempts", 2.0, "initialBackoff", "0.01s", "maxBackoff", "0.01s",
       "backoffMultiplier", 1.0, "retryableStatusCodes", JavaList.of("UNAVAILABLE"))
     val methods = JavaMap.of[String, Any]("name", JavaList.of(JavaMap.of("service", "Test")), "retryPolicy", policy)
-    val channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort).usePlaintext()
-      .defaultServiceConfig(JavaMap.of("methodConfig", JavaList.of[Any](methods))).enableRetry().build()
+    val retrying = channelBuilder(server)
+    retrying.defaultServiceConfig(JavaMap.of("methodConfig", JavaList.of[Any](methods)))
+    retrying.enableRetry()
+    val channel = retrying.build()
     def ask() = Try(ClientCalls.blockingUnaryCall(channel, unary, CallOptions.DEFAULT, "x"))
 
     /** `start` makes a call, and returns what cancels it. */

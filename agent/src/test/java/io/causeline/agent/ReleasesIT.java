@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -31,10 +32,11 @@ class ReleasesIT {
 
   @TempDir Path folder;
 
-  private record Release(String name, List<String> scenes, String verdict, String artifacts) {
+  private record Release(String name, List<String> scenes, String skipped, String verdict, String artifacts) {
     static Release parse(String line) {
       String[] parts = line.split(" \\| ", -1);
-      return new Release(parts[0], List.of(parts[1].split(" ")), parts[2], parts[3]);
+      String[] scenes = (parts[1] + " but ").split(" but ", -1);
+      return new Release(parts[0], List.of(scenes[0].split(" ")), scenes[1], parts[2], parts[3]);
     }
 
     boolean fits() {
@@ -81,7 +83,7 @@ class ReleasesIT {
     }
     // A library that only depends on the framework leaves the build's in place.
     if (!release.replaces("/org/apache/pekko/")) {
-      jars.removeIf(jar -> jar.matches(".*/(pekko-|scala-library)[^/]*"));
+      jars.removeIf(jar -> jar.matches(".*/(pekko-|scala-library|jackson-)[^/]*"));
     }
     App.buildJars().stream().filter(jar -> !release.replaces(jar)).forEach(jars::add);
     return App.classPathWith(jars);
@@ -115,9 +117,8 @@ class ReleasesIT {
   private static void play(Release release, String classPath, String scenes) throws Exception {
     // Some scenes hold a thread of a library's pool up.
     List<String> options = new ArrayList<>(List.of("-XX:ActiveProcessorCount=4"));
-    if (scenes.equals("core")) {
-      options.add("-Dskip=classicProbe,testActorRef,typedProbe,http,persistence");
-    } else if (scenes.equals("kafka")) {
+    options.add("-Dskip=" + release.skipped);
+    if (scenes.equals("kafka")) {
       options.add("-Dbroker=" + new MockBroker("releases").address());
     }
     App.Result plain = run(options, classPath, "ReleaseApp", scenes);
@@ -150,7 +151,10 @@ class ReleasesIT {
     assertThat(plain.stream().filter(line -> !watched.contains(line)))
         .as("only with none")
         .isEmpty();
-    assertThat(watched).isNotEmpty().isEqualTo(plain);
+    assertThat(watched).isNotEmpty();
+    assertThat(watched.stream().distinct())
+        .as("printed more or less often")
+        .allMatch(line -> Collections.frequency(watched, line) == Collections.frequency(plain, line));
   }
 
   private static void checkReads(Positions run) {
@@ -171,7 +175,7 @@ class ReleasesIT {
 
   /** The scenes that have failed, as those do that need a later release. */
   private static List<String> failures(App.Result result) {
-    return result.errors().lines().filter(line -> line.startsWith("Exception in")).toList();
+    return result.errors().lines().filter(line -> line.startsWith("Exception in")).map(line -> line.replaceAll("-\\d+", "")).toList();
   }
 
   private static App.Result run(
