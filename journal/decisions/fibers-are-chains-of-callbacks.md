@@ -19,6 +19,7 @@ What one fiber leaves for another is an object that the library makes anyway: `I
 - A fiber that is cancelled while it runs only finds a flag. The write of that field is hooked.
 - We took a sequential `Dispatcher` to have a second queue. It runs effects in its worker, so there a task must keep the worker's past, and in a parallel one it must not.
 - `join` and `cancel` look at the fiber when the effect is built. `join` returns an `IO.Pure`, so its read still comes when it is run. `cancel` of an ended fiber does not, and orders a little too early.
+- A review found three more of cats-effect's own that lie in a `Ref`, and were followed only if the waiter came first: `memoize`, now followed, and `CountDownLatch` and `CyclicBarrier`, now unknown (effects-waiter-comes-late). `Semaphore` and `Mutex` stay unseen, as the JDK's locks are.
 
 **Reactor.** `zip`, `when` and the end of a `flatMap` go on in the thread of the last source, so each source leaves its past in the operator. `Flux.zip` keeps one for each waiting element.
 

@@ -28,11 +28,12 @@ The output must be the same, and on a release that fits, every claim of the scen
 | The hooks on `com.typesafe.netty` were never woven: the name was taken for one below the framework's root package. So the chunks of a streamed response of AsyncHttpClient 2, or of Play 3.0.2's client, were no entrances | The list of outside packages |
 | 18 serializable classes had another `serialVersionUID` with the agent, Scala's completed futures among them | Each class that gains a method keeps its number |
 | A poll's records came in the agent's own iterator and list | See below |
+| cats-effect 3.4 keeps a `Deferred`'s value bare, where the new hook expected an `IO`. Every name fitted, and the hook failed when it ran | The hook is on the call that makes the `IO`, so 3.4 does not fit |
 | Akka 2.6.0 lacks a hooked class | It is a gap, as it was for two missing methods, and now unwoven |
 
 **Two releases on one class path.** The find `old-guava` puts Guava 20 before 33.6, and the first version of this took a nested class of the second for a sign of the first. A nested class now counts as a sign only beside its outer one.
 
-Pekko 1.0.0's sharding and 1.3.0's remoting could not be fetched. Play's server is only linked here; `lab/finds` runs it.
+Pekko 1.0.0's sharding and 1.3.0's remoting could not be fetched. Every hooked class is linked, but the scenes do not use them all: Play's server, Kafka's transactions and connector, remoting and sharding are used only by `mvn verify`, `agent/matrix` and `lab/finds`.
 
 ## Hooks that replace an object
 

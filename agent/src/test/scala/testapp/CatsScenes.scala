@@ -1,7 +1,7 @@
 package testapp
 
 import cats.effect.{Deferred, IO}
-import cats.effect.std.{Dequeue, Dispatcher, Queue}
+import cats.effect.std.{CountDownLatch, CyclicBarrier, Dequeue, Dispatcher, Queue}
 import cats.effect.unsafe.implicits.global
 import cats.syntax.all._
 import scala.concurrent.Future
@@ -28,6 +28,8 @@ final class CatsScenes(shared: Shared) extends FiberScenes[IO[Any]](shared, "cat
   private def ends(queue: Queue[IO, Int]): (F, F) = (queue.offer(1), queue.take)
   def queues = List(
     "bounded" -> (() => ends(Queue.bounded[IO, Int](4).unsafeRunSync())),
+    "latch" -> { () => val latch = CountDownLatch[IO](1).unsafeRunSync(); (latch.release, latch.await) },
+    "barrier" -> { () => val barrier = CyclicBarrier[IO](2).unsafeRunSync(); (barrier.await, barrier.await) },
     "dropping" -> (() => ends(Queue.dropping[IO, Int](4).unsafeRunSync())),
     "dequeue" -> (() => ends(Dequeue.unbounded[IO, Int].unsafeRunSync())),
     "unbounded" -> (() => ends(Queue.unbounded[IO, Int].unsafeRunSync())))
@@ -47,6 +49,12 @@ final class CatsScenes(shared: Shared) extends FiberScenes[IO[Any]](shared, "cat
 
   override def playAll(): Unit = {
     super.playAll()
+    scene("memoize") {
+      val once = shared.withNoPast(note.memoize.unsafeRunSync())
+      val first = launched(once)
+      Thread.sleep(30)
+      Claims.before(first, launched(all(once, note)))
+    }
     val isFollowed = scala.util.Try(Class.forName("cats.effect.std.Dispatcher$RegState")).isSuccess
     for ((name, resource) <- List("parallel" -> Dispatcher.parallel[IO], "sequential" -> Dispatcher.sequential[IO])) scene(s"dispatcher-$name") {
       val dispatcher = shared.withNoPast(resource.allocated.unsafeRunSync()._1)

@@ -2,9 +2,12 @@ package testapp
 
 import java.util.{Timer, TimerTask}
 import java.util.concurrent.{CompletableFuture, Executor, Executors, LinkedBlockingQueue, ThreadPoolExecutor, TimeUnit}
+import org.apache.pekko.dispatch.Futures
+import scala.annotation.nowarn
 import scala.concurrent.{ExecutionContext, Future}
 
 /** Executors that can have only one thread, and threads that change their names. */
+@nowarn("cat=deprecation")
 final class OneThreadScenes(shared: Shared) {
   import shared._
 
@@ -20,11 +23,13 @@ final class OneThreadScenes(shared: Shared) {
     "scheduled" -> (() => Executors.newSingleThreadScheduledExecutor()),
     "endlessQueue" -> (() => new ThreadPoolExecutor(1, 4, 1, TimeUnit.SECONDS, new LinkedBlockingQueue)),
     "dispatcher" -> (() => system.dispatchers.lookup("one-thread")),
+    "reflected" -> (() => classOf[Executors].getMethod("newSingleThreadExecutor").invoke(null).asInstanceOf[Executor]),
     "timer" -> (() => onTimer))
 
   private val ways = List[(String, (Executor, () => Unit) => Unit)](
     "task" -> ((executor, work) => executor.execute(() => work())),
     "future" -> ((executor, work) => Future(work())(ExecutionContext.fromExecutor(executor))),
+    "javaApi" -> ((executor, work) => Futures.future[Unit](() => work(), ExecutionContext.fromExecutor(executor))),
     "stage" -> ((executor, work) => CompletableFuture.runAsync(() => work(), executor)))
 
   def playAll(): Unit = {
@@ -40,6 +45,16 @@ final class OneThreadScenes(shared: Shared) {
       val last = heard.next()
       List(first -> ofARoot, ofARoot -> last, beforeSilent -> last).foreach { case (one, next) => Claims.precedes(one, next) }
       Claims.causes(asked, last)
+    }
+    play("oneThread-afterAThrow") {
+      val executor = Executors.newSingleThreadExecutor { worker =>
+        val thread = new Thread(worker)
+        thread.setUncaughtExceptionHandler((_, _) => ())
+        thread
+      }
+      step(executor.execute { () => heard.add(); throw new IllegalStateException("as planned") })
+      step(executor.execute(() => heard.add()))
+      Claims.precedes(heard.next(), heard.next())
     }
     play("oneThread-poolOfTwo") {
       val pool = Executors.newFixedThreadPool(2)

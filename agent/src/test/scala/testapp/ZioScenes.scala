@@ -1,7 +1,7 @@
 package testapp
 
 import scala.concurrent.Future
-import zio.{Duration, Hub, Promise, Queue, Runtime, Scope, Task, Unsafe, ZEnvironment, ZIO}
+import zio.{Duration, Hub, Promise, Queue, Runtime, Scope, Task, Unsafe, ZIO}
 
 final class ZioScenes(shared: Shared) extends FiberScenes[Task[Any]](shared, "zio") {
   private type F = Task[Any]
@@ -32,7 +32,7 @@ final class ZioScenes(shared: Shared) extends FiberScenes[Task[Any]](shared, "zi
     },
     "hub" -> { () =>
       val hub = run(Hub.bounded[Int](4))
-      (hub.publish(1), run(hub.subscribe.provideEnvironment(ZEnvironment[Scope](Scope.global))).takeAll)
+      (hub.publish(1), run(Scope.global.extend[Any](hub.subscribe)).takeAll)
     })
 
   def hops = List[(String, F => F)](

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatsHooks {
   private static final String FIBER = "cats.effect.IOFiber";
   private static final String SET = "cats.effect.kernel.Deferred$State$Set";
+  private static final String MEMOIZED = "cats.effect.kernel.GenConcurrent$Memoize$Finished";
   private static final String STD = "cats.effect.std.";
 
   /** By the queue on which a thread waits in {@code unsafeRunSync}. */
@@ -167,16 +168,21 @@ public final class CatsHooks {
     }
   }
 
-  @Hook(in = "cats.effect.IODeferred", method = "*", at = "compareAndSet")
+  @Hook(
+      in = "cats.effect.IODeferred",
+      method = "$anonfun$complete*|complete$$anonfun*",
+      at = "pure")
   public static final class CompleteDeferred {
-    @OnMethodEnter
-    public static void enter(@Argument(2) Holder value) {
+    @OnMethodExit
+    public static void exit(@Return Holder value) {
       Results.leaveIn(value);
     }
   }
 
-  /** The state of a complete {@code Deferred} of any other effect. */
-  @Hook(in = SET, method = Hook.CONSTRUCTOR)
+  /** The states of a complete {@code Deferred} of any other effect, and of a {@code memoize}. */
+  @Hook(
+      in = {SET, MEMOIZED},
+      method = Hook.CONSTRUCTOR)
   public static final class SetDeferred {
     @OnMethodExit
     public static void exit(@This Holder value) {
@@ -185,8 +191,8 @@ public final class CatsHooks {
   }
 
   @Hook(
-      in = {"cats.effect.IO$Pure", SET},
-      method = {"Pure#value", "Set#a"})
+      in = {"cats.effect.IO$Pure", SET, MEMOIZED},
+      method = {"Pure#value", "Set#a", "Finished#result"})
   public static final class ReadValue {
     @OnMethodEnter
     public static void enter(@This Holder value) {
@@ -261,6 +267,18 @@ public final class CatsHooks {
     @OnMethodEnter
     public static void enter() {
       Fiber.takeUnseen();
+    }
+  }
+
+  /** These count in a {@code Ref}, so a waiter is woken by the last to come, or by nobody. */
+  @Hook(
+      in = {STD + "CountDownLatch$ConcurrentCountDownLatch", STD + "CyclicBarrier$$anon$2"},
+      method = "$anonfun$await*",
+      optional = true)
+  public static final class AwaitCount {
+    @OnMethodEnter
+    public static void enter() {
+      Results.take(Completion.UNKNOWN);
     }
   }
 

@@ -99,6 +99,7 @@ enum Graft {
       "cats.effect.IO$Pure",
       "cats.effect.IOFiber",
       "cats.effect.kernel.Deferred$State$Set",
+      "cats.effect.kernel.GenConcurrent$Memoize$Finished",
       "cats.effect.std.Dispatcher$Registration$Primary",
       "zio.Promise$internal$Done",
       "zio.internal.FiberMessage$InterruptSignal",

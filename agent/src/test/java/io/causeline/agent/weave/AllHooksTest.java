@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.Framework;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Method;
 import java.net.URL;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -46,6 +52,37 @@ class AllHooksTest {
             .anyMatch(sign -> jar.equals(jarOf(root, sign)));
       }
     }
+  }
+
+  /**
+   * Any other that is gone makes its release a gap. These must be missed when a library is raised.
+   */
+  @Test
+  void theHooksThatOnlySomeReleasesNeedFitTheBuildsAsListed() throws IOException {
+    Set<String> idle = new TreeSet<>();
+    for (Site site : AllHooks.list()) {
+      if (site.hook().optional() || !site.hook().neededWith().isEmpty()) {
+        List<Boolean> woven = new ArrayList<>();
+        for (String type : site.hook().in()) {
+          for (String name : Framework.qualify(type)) {
+            try (InputStream file =
+                ClassLoader.getSystemResourceAsStream(name.replace('.', '/') + ".class")) {
+              if (file != null && Artifact.of(name) != Artifact.JDK) {
+                ClassWeaver weaver = new ClassWeaver(file.readAllBytes(), List.of(), List.of(site));
+                var unused = weaver.weave();
+                woven.add(!Objects.requireNonNull(weaver.hooked.get(site)).isEmpty());
+              }
+            }
+          }
+        }
+        if (!woven.isEmpty() && !woven.contains(true)) {
+          idle.add(site.name());
+        }
+      }
+    }
+    assertThat(idle)
+        .as("the hooks for older releases or for Scala 3")
+        .containsExactly("DrainOfScala3", "LeaveSubstreamOfScala3", "TakeFromList");
   }
 
   private static boolean replaces(Site site) {

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -205,6 +206,7 @@ public final class Authors {
   private static boolean isFunction(Class<?> type) {
     String name = type.getName();
     if (type == Runnable.class
+        || type == Callable.class
         || name.startsWith("scala.Function")
         || name.startsWith("java.util.function.")
         || (type.isInterface() && Framework.nameOf(type).startsWith("japi."))) {

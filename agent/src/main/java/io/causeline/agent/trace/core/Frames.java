@@ -273,7 +273,7 @@ public final class Frames extends PersistenceLane {
   }
 
   /** Tells the thread's executor that a frame is ending, which is not an actor's. */
-  void noteEnd(Frame frame) {
+  public void noteEnd(Frame frame) {
     if (oneThread != null && frame.continuation.isApplications()) {
       oneThread.end(frame);
     }

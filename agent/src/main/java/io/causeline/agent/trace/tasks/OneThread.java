@@ -6,6 +6,7 @@ import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.recorder.BuiltIn;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -25,6 +26,14 @@ public final class OneThread {
 
   private static final Set<Class<?>> FACTORIES =
       Set.of(Executors.class, ThreadPoolExecutor.class, ScheduledThreadPoolExecutor.class);
+
+  /** What else can lie between a pool's constructor and the code that wants the pool. */
+  private static final List<String> BETWEEN =
+      List.of(
+          "io.causeline.agent.",
+          "java.lang.invoke.",
+          "java.lang.reflect.",
+          "jdk.internal.reflect.");
 
   private static final ClassFacts<Boolean> MAILBOXES =
       ClassFacts.from(type -> Framework.isA(type, "dispatch.Mailbox"));
@@ -56,7 +65,7 @@ public final class OneThread {
   }
 
   private static boolean isPartOfMaking(Class<?> type) {
-    return FACTORIES.contains(type) || type.getName().startsWith("io.causeline.agent.");
+    return FACTORIES.contains(type) || Framework.startsWithAny(type.getName(), BETWEEN);
   }
 
   /** Null unless the pool has one thread at most. An actor's steps are no tasks. */

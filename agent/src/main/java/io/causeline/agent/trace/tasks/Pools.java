@@ -122,9 +122,7 @@ public final class Pools {
   /** Notes the end of a task whose frame will outlast its pool's account of it. */
   public static void endTask() {
     Frames stack = Frames.current();
-    if (stack.pool != null) {
-      stack.pool.add(stack.top());
-    }
+    stack.noteEnd(stack.top());
   }
 
   /** Notes that the running code has found all of a pool's tasks ended. */
