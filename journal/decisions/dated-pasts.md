@@ -66,6 +66,7 @@ The random faults of `mill-faults.py` now make a timer, a stream or a thread and
 | 0.7.0 | 2, 50 | 20 to 32% of each 10 s, once the logs had forgotten the ended nodes | 2 |
 | This | 2, 50 | All 2,339 | 0 |
 | This | 1, 80 | All 4,525 | 0 |
+| This | 3, 90, with all five monitors and seven agents' processes killed | All 2,281 | 0 |
 
-Seed 1 had twice the load, which overloaded the cold monitors. During its faults 50 answers were late, and three gaps reached 12 s behind `checkedThrough`, which was not traced.
+Seed 1 had twice the load, which overloaded the cold monitors. During its faults 50 answers were late, and three gaps reached 12 s behind `checkedThrough`, which was not traced. Seed 3 was starved too, and its gaps for overload reached further back.
 It also showed that a sequence with no `history` has gaps for good after any loss, since its first event may lie in it. That is right, but nothing said so. `rules check` now does.

@@ -154,7 +154,7 @@ public final class GuavaFutures {
   /** That of a complete future. It takes the place of a delegation, so the sources are let go. */
   private static @Nullable Completion completionOf(Noted future) {
     if (OwnFutures.lastingNote(future) instanceof Completion known) {
-      return known;
+      return Outcomes.meaningOf(future, known);
     }
     // The JDK's futures may have no note if their result has no past.
     if (!(future instanceof FutureTask || future instanceof CompletableFuture)) {
