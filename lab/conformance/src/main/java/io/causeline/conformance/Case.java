@@ -174,7 +174,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     List<Gap> gaps = claims.gaps();
     List<Verdict> own =
         verdicts.stream()
-            .filter(it -> !monitors.givenUp.onlyLiesBetween(it, gaps, 2L * agents.clockError))
+            .filter(
+                it ->
+                    !twists.contains(Twist.UNRELATED_DEATH)
+                        || !monitors.givenUp.onlyLiesBetween(it, gaps, 2L * agents.clockError))
             .toList();
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(own).ifPresent(faults::add);
     LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts).ifPresent(faults::add);

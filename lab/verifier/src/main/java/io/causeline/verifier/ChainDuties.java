@@ -148,7 +148,8 @@ final class ChainDuties {
         run.time(trigger),
         "a matching event that is not ordered before the trigger");
     requireCounted();
-    if (shown.length > 2 * MATCHES_SHOWN && shown.length > (hasExit() ? 3 : 2) * MATCHES_SHOWN) {
+    if (shown.length > 2 * MATCHES_SHOWN
+        && shown.length > (hasEarlierExit() ? 3 : 2) * MATCHES_SHOWN) {
       lacking.add("it shows " + shown.length + " matches that are not ordered before the trigger");
     }
   }
@@ -156,8 +157,9 @@ final class ChainDuties {
   /**
    * The monitors then cannot tell which matches are ordered, and show the nearest of both sorts.
    */
-  private boolean hasExit() {
-    return IntStream.range(0, run.size).anyMatch(run::isExit);
+  private boolean hasEarlierExit() {
+    return IntStream.range(0, run.size)
+        .anyMatch(event -> run.isExit(event) && run.time(event) <= run.time(trigger));
   }
 
   /** Too few counted, and the chain must show each of them. */

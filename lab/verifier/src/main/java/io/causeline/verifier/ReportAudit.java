@@ -168,7 +168,7 @@ final class ReportAudit {
 
   private boolean hasBindingsOf(ClausePlan plan, Trigger trigger) {
     Rule rule = plan.rule();
-    // A race's one suspect leaves out the values that a loss has put in doubt.
+    // A race's one suspect leaves out the earlier events' values that a loss has put in doubt.
     boolean mayLackSome =
         report.hangsOn() != null
             && plan.clause().relation() == Relation.CONCURRENT_WITH
@@ -177,7 +177,7 @@ final class ReportAudit {
       Object stated = report.bindings().get(rule.variables().get(variable));
       Object value = trigger.bindings()[variable];
       if (stated == null
-          ? value != null && !mayLackSome
+          ? value != null && !(mayLackSome && !rule.trigger().everBound().contains(variable))
           : !desk.hashes().logged(stated).equals(value)) {
         return false;
       }
