@@ -6,7 +6,7 @@ and a monitor that had been frozen itself gave its stale time as exact ([tide-2-
 After a long silence, any fall passed for a slew ([thaw-3-unseen](../bugs/clocks/thaw-3-all-monitors-frozen.md)).
 
 **The idea.** A monotonic clock stalls, but never leaps, so its offset from cluster time only grows. A lower bound therefore holds from its ping on, and an upper bound only up to its ping.
-Any later quick answer vouches for all earlier batches. So waiting costs time, and never a record.
+Any later quick answer vouches for all earlier batches. So a short wait settles nearly every doubt.
 
 ## At the node
 
@@ -15,14 +15,14 @@ A ping that was over 50 ms slower than the clock's upper bound allows leaves a d
 | The doubt | Then |
 |---|---|
 | Ends with a quick answer | The batches leave, with their small error or with the jump that it shows |
-| Stays under 400 ms for 1.1 s | The clock gives up its old upper bound, and the batches state what the answer allows |
-| Is over 400 ms | That would lose the records. The node tries each other monitor for 1.1 s, and gives up after 30 s |
+| Lasts 1.1 s, and is under 450 ms | The batches state it as their error, and wait no more until a quick answer has come. The clock is not moved, since it is most likely right |
+| Lasts 3 s, and is greater | They state 450 ms, since over 500 ms would lose their records. The rest is an [assumption](what-cannot-be-known.md) |
 
 | Option | Why not |
 |---|---|
 | State every answer's bound, with no tolerance | On paper only. Monitors gather pings and read in rounds, so every batch would state milliseconds or tens of them. Short windows that are rightly decided today would be close calls |
-| Give up after 3 s | On paper only. An overload in which pings take 0.5 s would turn late records into lost ones |
-| One wait for both sizes of doubt | **Built, and failed its test.** As a queue of pings drains, the doubt falls through 400 ms when the wait is long over. The batches stated 398 ms, half a second before an exact answer came |
+| Hold a grave doubt for 30 s, try other monitors, and then state all of it | **Built, and broken on real processes.** A node with a right clock, whose uplink turned 0.6 s slower for 40 s, lost 32 of 40 violations for good. 0.7.0 reported all. A congested link is far commoner than a freeze that one hides |
+| After the wait, move the clock to the middle of what the answers allow | Built with that. It halves the error, but makes a right clock wrong, and its stamps then push its peers' clocks ahead |
 | Count an outage as waiting | The first slow answer of a cold monitor would lose the whole outage's records |
 
 ## At the monitor
@@ -46,7 +46,7 @@ That can only make close calls of deadlines within that much, and the node canno
 
 ## Tests
 
-Nine cases of `PingsTest` fail on the old agent. `ConfirmedTimeTest` has the monitor's side.
+`PingsTest` has the node's side, and its cases for ebb-1, tide-1-lasting, tide-2-shared and thaw-3-unseen fail on the old agent. `lab/finds/run slow-uplink-loses-records` guards the other direction. `ConfirmedTimeTest` has the monitor's side.
 `PingsTest.soIsItsTimeAfterAFreezeThatTheNodeHasShared` modelled a monitor that gives a stale time as exact, which no agent can notice. It now models the new answer, with the same demand,
 and `lab/finds/run tide-2-shared` runs both sides on real processes, where 0.7.0 falsely reports 88 of 100 orders. Its first form passed on 0.7.0, since it judged by the frozen node's own log. ebb-1, tide-1-lasting and tide-2-gap pass too.
 

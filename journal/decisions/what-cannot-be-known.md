@@ -16,6 +16,7 @@ A gap for both would be sound. The last column says what it would cost.
 
 The same holds for a pause that is shorter than the jitter of a ping: a node that stood still for 20 ms and pings at once gives the same answers as one that ran on, and whose ping waited for 20 ms.
 Only a later answer tells them apart. [Batches wait for one](times-bounded-from-both-sides.md) from 50 ms on.
+If none comes, a node that stood still for 0.6 s, and whose answers have been as slow since, looks like one whose uplink is congested. Batches then state up to 450 ms. To state more would lose every record of every slow link.
 
 [What the clocks cannot tell](what-clocks-cannot-tell.md) has the options that were not built.
 

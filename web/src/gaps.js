@@ -115,7 +115,9 @@ export function lateMark(gaps) {
       {},
       badge(words, "late"),
       // A part that says nothing may have any number left.
-      left > 0 && gaps.every((gap) => gap.checkedLate) && badge(`${plural(left, "trigger")} left`, "doubt"),
+      left > 0 &&
+        gaps.every((gap) => gap.checkedLate) &&
+        badge(`${plural(left, "trigger")} left`, "doubt"),
     )
   );
 }

@@ -9,20 +9,17 @@ CONTROL=1 delays no answer. Two arguments give another delay and how long it las
 It needs root and a C compiler.
 """
 
-import asyncio
 import signal
 import sys
-import threading
 import time
 
 sys.dont_write_bytecode = True
 from clocks import Clocks
-from harness.network import blackhole
-from harness.processes import sh
 from harness.reports import reported
-from harness.script import CONTROL, PORT, say
+from harness.script import CONTROL, say
 from harness.setups.fleet import enter_own_network
 from machines import Machines
+from slow_link import SlowLink
 
 RULES = """
 rule not-too-soon {
@@ -37,37 +34,10 @@ rule soon {
 KEYS = [f"order-{number}" for number in range(20)]
 DELAY = 0 if CONTROL else float(sys.argv[1]) if sys.argv[1:] else 0.425
 LASTS = float(sys.argv[2]) if sys.argv[2:] else 0.5
-PROXY_PORT, PROXY_HOST = PORT + 90, "127.0.0.99"
-slow_until = 0
-
-
-async def pass_on(source, target, may_be_slow):
-    loop, due = asyncio.get_running_loop(), 0
-    while data := await source.read(65536):
-        slow = may_be_slow and time.time() < slow_until
-        due = max(due + 1e-6, loop.time() + DELAY * slow)
-        loop.call_at(due, target.write, data)
-    target.close()
-
-
-async def serve(reader, writer):
-    answers, calls = await asyncio.open_connection(
-        "127.0.0.1", run.port(0), local_addr=(PROXY_HOST, 0)
-    )
-    both = pass_on(reader, calls, False), pass_on(answers, writer, True)
-    await asyncio.gather(*both, return_exceptions=True)
-
-
-async def proxy():
-    await (await asyncio.start_server(serve, "127.0.0.1", PROXY_PORT)).serve_forever()
-
 
 enter_own_network()
 with Machines(RULES, size=1) as run:
-    threading.Thread(target=asyncio.run, args=[proxy()], daemon=True).start()
-    sh(f"ip rule add pref 5 from {PROXY_HOST} lookup local")
-    blackhole(True, "ipproto", "tcp", "dport", run.port(0))
-    run.flag = run.flag.replace(run.address(0), f"127.0.0.1:{PROXY_PORT}")
+    link = SlowLink(run, "down", DELAY)
     clocks = Clocks(run.work, "till")
     till = run.member("till", 0, clocks)
     till.tell("first Hop@own:till")
@@ -80,7 +50,7 @@ with Machines(RULES, size=1) as run:
     till.signal(signal.SIGSTOP)
     time.sleep(0.41)
     clocks.change(-0.4, -0.4)
-    slow_until = time.time() + LASTS
+    link.slow_for(LASTS)
     till.tell("\n".join(f"{key} Close@own:till" for key in KEYS))
     say(f"each order is closed at least {time.time() - booked:.2f} s after its booking")
     till.signal(signal.SIGCONT)

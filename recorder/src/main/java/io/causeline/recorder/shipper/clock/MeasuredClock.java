@@ -130,19 +130,15 @@ public final class MeasuredClock {
     lowestOffset = lowest;
     highestOffset = highest;
     measuredAt = receivedNanos;
-    useMiddle();
-    return jump == 0 ? 0 : micros(jump);
-  }
-
-  private void useMiddle() {
     if (shared != null) {
       floor = now();
     }
-    offsetNanos = lowestOffset + (highestOffset - lowestOffset) / 2;
+    offsetNanos = lowest + (highest - lowest) / 2;
     if (shared != null) {
       shared.set(offsetNanos, floor);
     }
-    worstErrorNanos = Math.max(worstErrorNanos, errorNanos(measuredAt));
+    worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
+    return jump == 0 ? 0 : micros(jump);
   }
 
   /** The longest freeze of this clock that the last sample may have hidden, by a slow ping. */
@@ -150,13 +146,9 @@ public final class MeasuredClock {
     return lastHighestOffset - highestOffset;
   }
 
-  /** Allows for such a freeze from now on. Returns how far off recent times may have been. */
-  int admitDoubt() {
-    long error = lastHighestOffset - offsetNanos;
-    worstErrorNanos = Math.max(worstErrorNanos, error);
-    highestOffset = lastHighestOffset;
-    useMiddle();
-    return micros(error);
+  /** How far behind this clock is if there was such a freeze. */
+  int errorIfFrozen() {
+    return micros(lastHighestOffset - offsetNanos);
   }
 
   /** Null unless the last sample came after a long time, and showed neither a jump nor a slew. */

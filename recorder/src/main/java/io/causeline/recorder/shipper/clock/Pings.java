@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * cluster time may have stood still, the batch waits until that is known, so as to tell of it.
  *
  * <p>If the ping itself was slow, its answer could hide a jump. The batch then waits for a better
- * one, since any later answer vouches for it as well. If none comes, it states what the answers
- * allow. See journal/decisions/times-bounded-from-both-sides.md.
+ * one, since any later answer vouches for it as well. If none comes, batches state what the answers
+ * allow, short of what would lose their records. See
+ * journal/decisions/times-bounded-from-both-sides.md.
  */
 public final class Pings {
   private static final long PING_EVERY = MILLISECONDS.toNanos(250);
@@ -30,13 +31,21 @@ public final class Pings {
   /** A monitor that has caught up after a freeze is unsure of the time for a second. */
   private static final long BETTER_ANSWER_AWAITED = MILLISECONDS.toNanos(1100);
 
-  /** A batch that states much more than this counts as lost, and had better be late. */
-  private static final long GRAVE_DOUBT = MILLISECONDS.toNanos(400);
+  /** A slow link must cost no records, which an error of over 500 ms would. */
+  private static final int DOUBT_STATED_MICROS_MAX = 450_000;
 
-  private static final long AWAITED_IN_GRAVE_DOUBT = MILLISECONDS.toNanos(30_000);
+  /** A greater doubt cannot be stated, so a better answer is awaited for longer. */
+  private static final long AWAITED_IN_GRAVE_DOUBT = MILLISECONDS.toNanos(3000);
 
   /** A ping on its way, and the number after the last batch that its answer confirms. */
   private record Sent(long nonce, long confirms) {}
+
+  /** What is done about slow pings. Only a quick one, or an outage, leads back to the first. */
+  private enum Doubt {
+    NONE,
+    AWAITING_BETTER,
+    STATED
+  }
 
   private final Batches spool;
   private final Deque<Sent> unanswered = new ArrayDeque<>();
@@ -50,11 +59,9 @@ public final class Pings {
   /** No batch from this one on has left, so each can still be changed. */
   private long offered;
 
-  private boolean inDoubt;
-  private long inDoubtSince;
-  private long mildSince;
-  private boolean wantsOtherMonitor;
-  private long connectedAt;
+  private Doubt doubt = Doubt.NONE;
+  private long doubtSince;
+  private long answeredAt;
   private boolean holdsBack;
   private long pingAt;
 
@@ -77,22 +84,12 @@ public final class Pings {
     return holdsBack;
   }
 
-  /** Whether this monitor's answers have been so slow that records would be lost by them. */
-  public boolean wantsOtherMonitor() {
-    return wantsOtherMonitor;
-  }
-
   public boolean isWaiting() {
     return !unanswered.isEmpty();
   }
 
   public void connected(long now) {
     unanswered.clear();
-    // An outage does not use up the wait for a better answer.
-    inDoubtSince = wantsOtherMonitor ? inDoubtSince : now;
-    mildSince = now;
-    connectedAt = now;
-    wantsOtherMonitor = false;
     pingAt = now;
   }
 
@@ -137,9 +134,9 @@ public final class Pings {
     jump = Math.max(jump, weighDoubt(clock, now));
     Notice.Standstill standstill =
         watch.sample(sent, received, pong.time(), pong.error(), clock.aheadMicros());
-    int doubt = Math.max(jump, watch.disputedMicros(clock.aheadMicros()));
-    if (doubt > 0) {
-      spool.widenClockError(offered, doubt);
+    int error = Math.max(jump, watch.disputedMicros(clock.aheadMicros()));
+    if (error > 0) {
+      spool.widenClockError(offered, error);
     }
     if (standstill != null) {
       spool.tell(offered, standstill);
@@ -151,6 +148,7 @@ public final class Pings {
     while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
       answeredFor = unanswered.removeFirst().confirms();
     }
+    boolean inDoubt = doubt == Doubt.AWAITING_BETTER;
     holdsBack = watch.isUndecided() || inDoubt;
     confirmed = holdsBack ? confirmed : answeredFor;
     // A monitor that read one ping late is running now, so this is the best time for the next.
@@ -160,15 +158,19 @@ public final class Pings {
 
   /** Decides whether batches wait for a better answer. Returns the error that they must state. */
   private int weighDoubt(MeasuredClock clock, long now) {
-    long doubt = clock.doubtNanos();
-    inDoubtSince = inDoubt ? inDoubtSince : now;
-    long waited = now - inDoubtSince;
-    mildSince = inDoubt && doubt <= GRAVE_DOUBT ? mildSince : now;
-    inDoubt =
-        doubt > DOUBT_IGNORED
-            && now - mildSince < BETTER_ANSWER_AWAITED
-            && waited < AWAITED_IN_GRAVE_DOUBT;
-    wantsOtherMonitor = inDoubt && Math.min(waited, now - connectedAt) >= BETTER_ANSWER_AWAITED;
-    return doubt > DOUBT_IGNORED && !inDoubt ? clock.admitDoubt() : 0;
+    // An outage does not use up the wait for a better answer.
+    if (doubt == Doubt.NONE || now - answeredAt > AWAITED_IN_GRAVE_DOUBT) {
+      doubt = Doubt.AWAITING_BETTER;
+      doubtSince = now;
+    }
+    answeredAt = now;
+    int error = clock.errorIfFrozen();
+    boolean isGrave = error > DOUBT_STATED_MICROS_MAX;
+    if (clock.doubtNanos() <= DOUBT_IGNORED) {
+      doubt = Doubt.NONE;
+    } else if (now - doubtSince >= (isGrave ? AWAITED_IN_GRAVE_DOUBT : BETTER_ANSWER_AWAITED)) {
+      doubt = Doubt.STATED;
+    }
+    return doubt == Doubt.STATED ? Math.min(error, DOUBT_STATED_MICROS_MAX) : 0;
   }
 }

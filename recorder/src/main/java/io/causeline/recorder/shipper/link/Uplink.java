@@ -364,9 +364,6 @@ public final class Uplink {
     if (!welcomed) {
       return;
     }
-    if (pings.wantsOtherMonitor()) {
-      throw new NotNow("it reads pings too late to vouch for this node's clock");
-    }
     if (acked == (pings.holdsBack() ? pings.confirmed() : spool.next()) - 1) {
       progressAt = now;
     } else if (now - progressAt > UNACKED_MAX * slowdown) {

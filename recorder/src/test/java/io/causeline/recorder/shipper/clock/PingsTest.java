@@ -112,44 +112,39 @@ class PingsTest {
   }
 
   @Test
-  void pingsThatAreReadLateForAWhileCostOnlyTime() {
-    pingDelayMillis = 700;
-    run(10_000);
-    assertThat(pings.wantsOtherMonitor()).isTrue();
-    pingDelayMillis = 0;
-    run(1_500);
+  void aMonitorsPauseCostsOnlyTime() {
+    pause(1_000);
+    run(500);
 
     assertThat(worstError).isLessThan(10_000);
     assertThat(spool.next() - sent).isLessThan(3);
   }
 
   @Test
-  void anOutageAmongSuchPingsLosesNoRecords() {
+  void anOutageDoesNotUseUpTheWait() {
     pingDelayMillis = 700;
     run(1_000);
-    pings.connected(localNanos);
     pingDelayMillis = Integer.MAX_VALUE / 2;
     unanswered.clear();
     run(40_000);
     unanswered.clear();
     pings.connected(localNanos);
-    pingDelayMillis = 700;
-    run(1_000);
-    pingDelayMillis = 0;
-    run(1_500);
+    pause(700);
+    run(500);
 
     assertThat(worstError).isLessThan(30_000);
     assertThat(spool.next() - sent).isLessThan(3);
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 3000", "700, 35000"})
-  void aLinkThatStaysSlowIsAllowedForAndThenCostsNoWait(int delay, int duration) {
+  @CsvSource({"200, 3000", "700, 5000", "2000, 60000"})
+  void aLinkThatStaysSlowCostsOneWaitAndNoRecords(int delay, int duration) {
     pingDelayMillis = delay;
     run(duration);
 
     assertThat(misdated).isZero();
-    assertThat(lastError).isBetween(delay * 490, delay * 520);
+    assertThat(lastError).isGreaterThanOrEqualTo(Math.min(delay, 450) * 990);
+    assertThat(worstError).isLessThan(500_000);
     assertThat(spool.next() - sent).isLessThan(4 + delay / 100);
   }
 
@@ -211,6 +206,13 @@ class PingsTest {
     run(2_000);
 
     assertThat(told).isEmpty();
+  }
+
+  /** The monitor reads nothing for so long, and then all at once. */
+  private void pause(int duration) {
+    for (pingDelayMillis = duration; pingDelayMillis > 0; pingDelayMillis--) {
+      run(1);
+    }
   }
 
   private void run(int duration) {
