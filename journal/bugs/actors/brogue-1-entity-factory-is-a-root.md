@@ -14,4 +14,6 @@ An earlier round had made these sends roots, so that they would not pass for the
 **What failed.** The first version only stamped what the factory sends, as the shard's answer. The agent ignores waits, threads, calls and Kafka's records in the framework's code, so a factory that blocked on a future still lost that order. And the entity's start did not follow the factory's sends.
 That version also skipped the record for any spawn of a shard's child. A hand-off's stopper is such a child too, and lost its request, which `AnswersIT` showed.
 
+The function given to `ShardingConsumerController` had the same fault, with 40 wrong verdicts of 40 where it waited for a reply (`brogue-1-consumer`). It now runs as a continuation too.
+
 **Tests.** `lab/finds/run brogue-1`, and `SpawnsIT`'s four scenes with a factory.

@@ -2,12 +2,16 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.actors.Controller;
+import io.causeline.agent.trace.actors.EntityStarts;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import org.jspecify.annotations.Nullable;
 
-/** The entries in which reliable delivery keeps the application's messages. */
+/** Where reliable delivery keeps the application's messages, or runs its code. */
 public final class DeliveryHooks {
   private static final String PULLING =
       "actor.typed.delivery.internal.WorkPullingProducerControllerImpl$";
@@ -28,6 +32,25 @@ public final class DeliveryHooks {
     @OnMethodExit
     public static void exit(@This Carrier entry) {
       Controller.keep(entry);
+    }
+  }
+
+  /** A controller's set-up passes its stamp on to the consumer's spawn, as a shard's frame does. */
+  @Hook(
+      in = "cluster.sharding.typed.delivery.internal.ShardingConsumerControllerImpl$",
+      method = "*",
+      at = "Function1.apply")
+  public static final class ConsumerFactory {
+    @OnMethodEnter
+    public static @Nullable Frame enter() {
+      return Controller.beginFactory();
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Frame factory) {
+      if (factory != null) {
+        EntityStarts.endFactory(factory);
+      }
     }
   }
 

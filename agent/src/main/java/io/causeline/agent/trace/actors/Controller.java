@@ -9,8 +9,10 @@ import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
@@ -101,6 +103,20 @@ public final class Controller {
     if (controller != null) {
       Stamps.copy(entry, controller.subject);
     }
+  }
+
+  /** Enters the application's function that makes a sharded consumer, as a continuation. */
+  public static @Nullable Frame beginFactory() {
+    Controller controller = running();
+    if (controller == null) {
+      return null;
+    }
+    Frame frame = Frames.current().top();
+    OwnCarrier call = new OwnCarrier();
+    controller.send(frame, BuiltIn.REQUEST, call);
+    long turn = frame.stack.newTurn(false);
+    return Continuation.begin(
+        new SetUp(BuiltIn.REQUEST, call.record, call.tick, turn, controller.traced, null));
   }
 
   private static @Nullable Controller running() {

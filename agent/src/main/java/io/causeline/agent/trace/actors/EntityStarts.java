@@ -76,7 +76,7 @@ public final class EntityStarts {
     }
     past = past == null || past.also == null ? past : Folds.fold(past, null);
     if (past != null) {
-      starting.causelineCarry(past.record, past.tick, null);
+      starting.causelineCarry(past.record, past.tick, starting.payload);
     }
   }
 }
