@@ -32,9 +32,12 @@ The gap closes under 8 s, and keeps the time whose answers took over 10 s. Reade
 
 - The client looked for a monitor that was `ready` before it opened a stream, and in an election none is. The test of the feed hung. It now asks `stream/ready`.
 - The first version gave no gap if no node had run since the partitions' time. But deadlines fall after the last node's exit. It now asks that of each rule's own start.
+- An open part was widened only for more partitions. A late pass can open older matches meanwhile, so it now also widens back in time.
 
 ## What is left
 
+- The property test has a stand-in for this gap wherever waits can add up, also in its strict mode, and with late nodes. So there it demands a report or a gap in time.
+  That a node 8 s late costs no gap is demanded by the simulation's `LateNodesTest`.
 - Webhooks and the list of gaps wait for the ledger.
 - What an outage has made late gets 8.5 s from its end, as before. The store cannot tell a stall that turned into an outage from an outage, so a gap that was shown in such a stall is not stored.
 - It names partitions, and not clause versions or nodes. Whether it was checked late is still said by each partition, through `GapReview`.

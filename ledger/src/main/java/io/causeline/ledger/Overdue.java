@@ -84,7 +84,9 @@ public record Overdue(
               .mapToLong(rule -> starts.getOrDefault(rule, now))
               .reduce(now, Math::min);
       part.rules().forEach(starts::remove);
-      if (part.keyRanges() != null && !part.keyRanges().containsAll(late)) {
+      // Late checking can open matches that are older than any that were known.
+      if (from - Outage.MARGIN_MICROS < Times.micros(part.from())
+          || (part.keyRanges() != null && !part.keyRanges().containsAll(late))) {
         changed.add(part.widenedBy(part(part.id(), part.rules(), from, part.reason(), late)));
       }
     }

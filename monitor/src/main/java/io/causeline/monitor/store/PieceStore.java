@@ -28,6 +28,9 @@ public final class PieceStore {
   /** A piece that is this old when it comes is of a backlog, and not merely late. */
   private static final long BACKLOG_AGE_MICROS = Timing.NODE_AWAITED + Timing.NODE_SILENT;
 
+  /** Checking has this long to gain on a backlog. If it loses ground, that is an overload. */
+  private static final long GAINS_WITHIN_MICROS = 180_000_000;
+
   private final SegmentFiles files;
   private final Limits limits;
   private final Counters counters;
@@ -43,6 +46,9 @@ public final class PieceStore {
   /** When an agent last offered a backlog that checking has yet to reach. */
   private volatile long backlogOfferedAt;
 
+  private long paceTakenAt;
+  private long checkedThen;
+  private boolean losesGround;
   private volatile long retentionMicros;
 
   /**
@@ -203,12 +209,25 @@ public final class PieceStore {
     }
   }
 
+  /**
+   * A backlog comes faster than checking could ever be, and is safe in the agents' spools. But what
+   * is refused grows old there, so under a lasting overload it would always look like a backlog.
+   */
+  private boolean keepsUnchecked() {
+    boolean hasBacklog = now - backlogOfferedAt < Timing.NODE_SILENT;
+    if (!hasBacklog || paceTakenAt == 0 || now - paceTakenAt >= GAINS_WITHIN_MICROS) {
+      long checked = checkedThrough - checkedThen;
+      losesGround = hasBacklog && paceTakenAt != 0 && checked > 0 && checked < now - paceTakenAt;
+      paceTakenAt = now;
+      checkedThen = checkedThrough;
+    }
+    return hasBacklog && !losesGround;
+  }
+
   private void trim(Segments open, long neededFrom) throws IOException {
     boolean needsRoom = writeFailed && open.oldest() < neededFrom;
-    // A backlog comes faster than checking could ever be, and is safe in the agents' spools.
-    boolean keepsUnchecked = now - backlogOfferedAt < Timing.NODE_SILENT;
     long keepFrom = Math.min(neededFrom, now - limits.ageMicros());
-    long dropped = open.expire(keepFrom, checkedThrough, keepsUnchecked, needsRoom);
+    long dropped = open.expire(keepFrom, checkedThrough, keepsUnchecked(), needsRoom);
     if (dropped != 0) {
       firstKept = Math.max(firstKept, Slices.of(dropped) + 1);
       index.dropBefore(firstKept);

@@ -100,6 +100,18 @@ class OverdueTest {
   }
 
   @Test
+  void itReachesFurtherBackOnceAnOlderMatchIsOpen() {
+    pulse(108.5);
+    var older = new OpenSince(Map.of("endless", Map.of(0, time(20))));
+    store.submit(
+        new Findings(List.of(), List.of(), List.of(), Map.of(0, time(100.1)), Map.of(), older),
+        time(108.6));
+    pulse(108.7);
+
+    assertThat(parts()).containsExactlyInAnyOrder("brief 97.5 open", "endless 19.5 open");
+  }
+
+  @Test
   void itHasTheRulesThatCameAndWentThoughNobodyHasCompiledThem() {
     apply(101, "endless", "passing");
     apply(103, "endless", "added");

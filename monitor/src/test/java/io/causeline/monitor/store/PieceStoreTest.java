@@ -202,6 +202,23 @@ class PieceStoreTest {
     assertThat(read(store, confirmed)).isEqualTo(batches.get(confirmed));
   }
 
+  @ParameterizedTest(name = "checking goes on: {0}")
+  @ValueSource(booleans = {true, false})
+  void aBacklogGivesWayOnlyIfCheckingGoesOnAndLosesGround(boolean goesOn) {
+    PieceStore store = open(new SimDisk(), SMALL_INDEX);
+    int confirmed = 0;
+    for (int second = 0; second < 200; second++) {
+      while (confirmed < batches.size() && add(store, confirmed)) {
+        confirmed++;
+        store.upkeep(CLUSTER, NOW + second * 1_000_000L, 0, goesOn ? second : 0);
+      }
+      store.upkeep(CLUSTER, NOW + second * 1_000_000L, 0, goesOn ? second : 0);
+      assertThat(store.hasExpired(0)).as("at %d s", second).isEqualTo(goesOn && second >= 180);
+    }
+
+    assertThat(confirmed == batches.size()).isEqualTo(goesOn);
+  }
+
   @Test
   void aFullStoreStillTakesWhatCheckingNeedsNext() {
     PieceStore store = open(new SimDisk(), SMALL_INDEX);
