@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that chance would seldom draw, each in a healthy cluster, with the oracle watching. */
 class SingleFaultsTest {
-  private final World world = new World(1);
+  private final World world = new World(Long.getLong("seed", 1));
   private final Faults faults = new Faults(world);
   private boolean booking = true;
 

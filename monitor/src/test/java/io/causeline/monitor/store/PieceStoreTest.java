@@ -205,7 +205,8 @@ class PieceStoreTest {
   @ParameterizedTest(name = "checking goes on: {0}")
   @ValueSource(booleans = {true, false})
   void aBacklogGivesWayOnlyIfCheckingGoesOnAndLosesGround(boolean goesOn) {
-    PieceStore store = open(new SimDisk(), SMALL_INDEX);
+    PieceStore store = new PieceStore(new SimDisk(), SMALL_INDEX, new Counters());
+    store.upkeep(CLUSTER, NOW, 0, 0);
     int confirmed = 0;
     for (int second = 0; second < 200; second++) {
       while (confirmed < batches.size() && add(store, confirmed)) {
