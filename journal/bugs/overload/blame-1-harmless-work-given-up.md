@@ -19,5 +19,5 @@ A small program then showed that such an array takes 50 MB before the lookout fi
 **Tests.** `DeadlyInputTest.twoThatAreMerelyKilledAtTheSameWorkCostNoGap` now has heavy work. The finds' scripts strike when they see warnings, or else at a fixed time.
 The clean stop and the two tellers have no test.
 
-**What is left** (blame-heavy, open). Harmless work that passes the threshold is still given up if two monitors are killed in it. Up to the kills, such a run is the same as one in which the work fills both heaps.
+**What is left** (blame-heavy; [one pool](../../decisions/one-heap-pool.md#harmless-work-that-looks-deadly) has since fixed it for slices). Harmless work that passes the threshold is still given up if two monitors are killed in it. Up to the kills, such a run is the same as one in which the work fills both heaps.
 A third try would tell them apart, and would cost the majority in the second case.

@@ -19,4 +19,4 @@ Dropping only the answer that does not fit was rejected: keys with half of their
 
 **Tests.** `ManySearchesTest` and `AnsweringTest`. Only the case of hot keys was seen failing, since the other two read what the fix added.
 
-**What is left** (heap-sum, open). The budgets add up to about twice the free heap. Scaling them down would halve the documented limits. One pool for all of them was not built.
+**What is left** (heap-sum, since fixed by [one pool](../../decisions/one-heap-pool.md)). The budgets added up to about twice the free heap. Scaling them down would halve the documented limits. One pool for all of them was not built.

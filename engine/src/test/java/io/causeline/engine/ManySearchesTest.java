@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.engine.host.HeapPool;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +18,12 @@ class ManySearchesTest {
   record Done(String label) {}
 
   private static Scene scene(long room, String rules) throws RuleException {
+    return scene(room, HeapPool.unlimited(), rules);
+  }
+
+  private static Scene scene(long room, HeapPool heap, String rules) throws RuleException {
     var config = new EngineConfig(256 << 20);
+    config.heap = heap;
     config.chainBytesMax = room;
     return new Scene(config, rules);
   }
@@ -47,9 +53,25 @@ class ManySearchesTest {
   @Test
   void answersThatComeAtOnceStayWithinTheRoomAndAllGetTheirReports() throws RuleException {
     long room = 500_000;
+
+    assertThat(mostFetched(room, HeapPool.unlimited())).isBetween(room, room * 21 / 10);
+  }
+
+  /** heap-sum. */
+  @Test
+  void theirRoomShrinksWhileOtherUsesFillTheHeap() throws RuleException {
+    var full = new HeapPool(100 << 20);
+    full.share(HeapPool.Use.PIECE_INDEX, Long.MAX_VALUE).hold(60 << 20);
+
+    assertThat(mostFetched(10_000_000, HeapPool.unlimited())).isGreaterThan(1_500_000);
+    assertThat(mostFetched(10_000_000, full)).isLessThan(1_100_000);
+  }
+
+  private static long mostFetched(long room, HeapPool heap) throws RuleException {
     Scene scene =
         scene(
             room,
+            heap,
             "show remark rule r { when Dock receives Hop(left: 0, labels[]: l) must be followed by any sends Done(label: l) within 1s }");
     Entity dock = scene.east.start("Dock", 1);
     scene.pass(ofSeconds(1));
@@ -60,7 +82,7 @@ class ManySearchesTest {
     }
     IntStream.range(0, 40).forEach(second -> scene.pass(ofSeconds(1)));
 
-    assertThat(scene.engine.mostFetchedBytes()).isBetween(room, room * 21 / 10);
     assertThat(scene.reports()).hasSize(300);
+    return scene.engine.mostFetchedBytes();
   }
 }

@@ -113,6 +113,7 @@ public final class Exchange {
     figures.put("archiveBytes", stages.old.bytes());
     figures.put("archiveSeconds", stages.old.reachMicros() / 1_000_000);
     figures.put(Figures.ARCHIVE_STOPPED, stages.old.isStopped() ? 1L : 0L);
+    figures.put("heapHeldBytes", stages.heap.held());
     figures.put("stateBytes", stages.keys.stateBytes());
     figures.put("partitionsCheckedLate", (long) stages.partitionsCheckedLate());
     figures.put("workLagMs", stages.keys.workLagMicros() / 1_000);

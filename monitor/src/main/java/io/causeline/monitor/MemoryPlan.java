@@ -1,5 +1,8 @@
 package io.causeline.monitor;
 
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.monitor.store.PieceStore;
+import io.causeline.engine.host.HeapPool;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -11,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How a monitor divides its memory. What lies off the heap is sized by the heap too, so that one
- * setting sizes a monitor.
+ * setting sizes a monitor. The limits on the heap add up to more than it has, and hold only as far
+ * as its {@link HeapPool} has room.
  *
  * @param machineBytes the machine's memory, or the container's limit
  */
@@ -25,11 +29,7 @@ record MemoryPlan(long heapBytes, long machineBytes) {
 
   private static final long SMALL_HEAP_BYTES = 1 << 30;
 
-  /** What a stored piece takes on the heap: its header, and its entries in two indexes. */
-  private static final int PIECE_BYTES = 200;
 
-  /** What a key takes on the heap: its entry in the index, its timer, and its mark as changed. */
-  private static final int KEY_BYTES = 48;
 
   /** Classes, compiled code, threads, sockets and the ledger's database. */
   private static final long OTHER_NATIVE_BYTES = 400 << 20;
@@ -41,6 +41,10 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return new MemoryPlan(
         Runtime.getRuntime().maxMemory(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+  }
+
+  HeapPool newPool() {
+    return new HeapPool(ofFreeHeap(1));
   }
 
   /**
@@ -61,19 +65,19 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return ofFreeHeap(0.125);
   }
 
-  /** On the heap, for each of the six queues between stages. Few are ever full at once. */
+  /** On the heap, for each of the six queues between stages. */
   long bufferBytes() {
     return ofFreeHeap(0.06);
   }
 
   /** How many pieces the heap has room to index. */
   long pieces() {
-    return ofFreeHeap(0.1) / PIECE_BYTES;
+    return ofFreeHeap(0.1) / PieceStore.PIECE_BYTES;
   }
 
   /** How many keys the heap has room to index. */
   long keys() {
-    return ofFreeHeap(0.3) / KEY_BYTES;
+    return ofFreeHeap(0.3) / EngineConfig.KEY_BYTES;
   }
 
   /**

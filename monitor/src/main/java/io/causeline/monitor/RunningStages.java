@@ -105,7 +105,7 @@ final class RunningStages implements AutoCloseable {
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);
       leave = stages.runaways::leave;
-      Gauges gauges = Gauges.ofThisProcess();
+      Gauges gauges = Gauges.ofThisProcess(stages.heap);
       workers.loop("lookout").start(() -> stages.lookout.look(gauges));
       stages.start();
       reserveForBursts(stages, machine);
@@ -178,7 +178,8 @@ final class RunningStages implements AutoCloseable {
             config.logBytes(),
             memory.pieces(),
             config.logAge().toMillis() * 1_000),
-        memory.bufferBytes());
+        memory.bufferBytes(),
+        memory.newPool());
   }
 
   private static PeerNetwork.Receiver receiver(Stages stages) {

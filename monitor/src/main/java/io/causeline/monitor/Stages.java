@@ -1,5 +1,7 @@
 package io.causeline.monitor;
 
+import java.util.function.Function;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
@@ -77,6 +79,8 @@ public final class Stages {
   final Lookout lookout;
   final Runaways runaways;
 
+  final HeapPool heap;
+  private final HeapPool.Share pieceIndex;
   private final Machine machine;
   private final Exchange exchange;
   private final Fetcher fetcher;
@@ -101,9 +105,9 @@ public final class Stages {
   /**
    * How much the stages may hold.
    *
-   * @param bufferBytes for each of the queues between stages
+   * @param bufferBytes the most for each of the queues between stages
    */
-  public record Limits(PieceStore.Limits store, long bufferBytes) {}
+  public record Limits(PieceStore.Limits store, long bufferBytes, HeapPool heap) {}
 
   /** Nothing runs until {@link #start}. {@code outside} need only reach the other monitors. */
   public Stages(Surroundings outside, Machine machine, Limits limits) {
@@ -118,7 +122,9 @@ public final class Stages {
             outside.counters());
     assignment = Assignment.initial(around.peers().self(), around.peers().members());
     Supplier<Assignment> assigned = () -> assignment;
-    long bytes = limits.bufferBytes();
+    heap = limits.heap();
+    pieceIndex = heap.share(HeapPool.Use.PIECE_INDEX, Long.MAX_VALUE);
+    Function<HeapPool.Use, HeapPool.Share> queues = use -> heap.share(use, limits.bufferBytes());
     sliceLoop = machine.loop("slices");
     keyLoop = machine.loop("keys");
     keeperLoop = machine.loop("checkpoints");
@@ -130,12 +136,12 @@ public final class Stages {
     recentStates = new RecentStates(engineConfig(false));
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
-    relay = new Relay(around, assigned, marks, this::holdForAgent, bytes);
+    relay = new Relay(around, assigned, marks, this::holdForAgent, queues.apply(HeapPool.Use.RELAYED_BATCHES));
     intake = new Intake(around, machine.exchangeThread(), rulebook, relay, marks);
     fetcher = new Fetcher(around, store, marks, assigned);
     refill = new Refill(around, store, fetcher, assigned, this::keepsUp);
     fetchServer = new FetchServer(around, store, intake, machine.readerThread());
-    keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, bytes);
+    keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, queues);
     Post post = new EnginePost();
     old =
         new OldSlices(
@@ -146,7 +152,7 @@ public final class Stages {
             archiveLoop::wake,
             problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
     slices =
-        new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), () -> calm, bytes);
+        new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), () -> calm, queues.apply(HeapPool.Use.MAIL_FOR_SLICES));
     keys =
         new KeyStage(
             around,
@@ -157,7 +163,7 @@ public final class Stages {
             machine.compilerThread(),
             () -> standing().loadPercent(),
             () -> calm,
-            bytes);
+            queues);
     exchange = new Exchange(this, machine);
   }
 
@@ -342,7 +348,9 @@ public final class Stages {
   }
 
   private EngineConfig engineConfig(boolean forKeys) {
-    return machine.engineConfig(forKeys, lookout);
+    EngineConfig config = machine.engineConfig(forKeys, lookout);
+    config.heap = heap;
+    return config;
   }
 
   private SliceOwner newSliceOwner(Post post) {
@@ -393,6 +401,7 @@ public final class Stages {
     long keptFrom = store.hasRoomToSpare() ? needs.wantedFrom() : needs.neededFrom();
     long checked = view.overallCheckedThrough();
     boolean more = store.upkeep(lineage, view.rosterTime(), keptFrom - searchMicros, checked);
+    pieceIndex.hold(store.heapBytes());
     boolean refilling = refill.tick(view, needs.neededFrom() - searchMicros);
     return more
         ? 0

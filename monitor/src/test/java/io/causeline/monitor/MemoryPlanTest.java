@@ -1,9 +1,21 @@
 package io.causeline.monitor;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.util.Objects.requireNonNull;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.List;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Random;
+import io.causeline.monitor.store.PieceStore;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool.Use;
+import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryPlanTest {
   private static final long GB = 1 << 30;
@@ -22,15 +34,53 @@ class MemoryPlanTest {
         .isLessThan(GB / 4 - (110 << 20));
   }
 
-  /** heap-sum. */
-  @Test
-  @ExpectedToFail(value = "heap-sum", withExceptions = AssertionError.class)
-  void allBudgetsCanBeFullAtOnce() {
-    MemoryPlan plan = new MemoryPlan(GB / 4, 8 * GB);
-    long slices = plan.sliceBytes() + 5 * plan.sliceCellBytes() + 200 * plan.pieces();
-    long keys = 48 * plan.keys() + 6 * plan.partitionBytes() + 4 * plan.chainBytes();
+  /** heap-sum. Every use takes all that it is offered, in any order. */
+  @ParameterizedTest
+  @ValueSource(ints = {256, 1_024, 16_384})
+  void allBudgetsCanBeFullAtOnce(long megabytes) {
+    MemoryPlan plan = new MemoryPlan(megabytes << 20, 64 * GB);
+    var random = new Random(megabytes);
+    for (int trial = 0; trial < 200; trial++) {
+      HeapPool pool = plan.newPool();
+      Map<Use, HeapPool.Share> shares = new EnumMap<>(Use.class);
+      List<Use> order = Arrays.asList(Use.values());
+      order.forEach(use -> shares.put(use, pool.share(use, limit(use, plan))));
+      Collections.shuffle(order, random);
+      // In the second round, those that came first give back what they must.
+      for (int round = 0; round < 2; round++) {
+        order.forEach(use -> fill(requireNonNull(shares.get(use)), use, plan, pool));
+      }
 
-    assertThat(slices + keys + 6 * plan.bufferBytes()).isLessThan(GB / 4 - (96 << 20));
+      assertThat(pool.held()).isBetween((megabytes << 20) / 3, (megabytes - 96) << 20);
+    }
+  }
+
+  private static void fill(HeapPool.Share share, Use use, MemoryPlan plan, HeapPool pool) {
+    if (use.kind != HeapPool.Kind.URGENT) {
+      share.hold(share.roomWith(pool.heldBy(use)));
+    } else {
+      share.hold(0);
+      share.reserve(limit(use, plan));
+    }
+  }
+
+  private static long limit(Use use, MemoryPlan plan) {
+    return switch (use) {
+      case KEYS -> EngineConfig.KEY_BYTES * plan.keys();
+      // A log may index twice as many pieces while they are unchecked.
+      case PIECE_INDEX -> 2 * PieceStore.PIECE_BYTES * plan.pieces();
+      case ARCHIVE_INDEX, CELLS_AHEAD, LATE_CELLS_AHEAD -> plan.sliceBytes() / 4;
+      case RECENT_WRITES -> plan.sliceBytes() / 32;
+      case SEARCHES_AND_CHAINS -> 3 * plan.chainBytes();
+      case ANSWERS -> plan.chainBytes();
+      case KEPT_CELLS -> plan.sliceBytes() / 16;
+      case SNAPSHOTS -> plan.sliceBytes() / 2;
+      case LATE_ROWS, SLICES_TO_ARCHIVE, SLICES_TO_COPY -> plan.sliceBytes() / 8;
+      case LINKING -> 5 * plan.sliceCellBytes();
+      case CHECKPOINTS_TO_RESTORE -> 6 * plan.partitionBytes();
+      case KEPT_SLICES -> plan.sliceBytes() * 5 / 4;
+      default -> plan.bufferBytes();
+    };
   }
 
   @Test

@@ -198,9 +198,16 @@ public final class Archive {
 
   /** How near it is to the nearer of its limits on the disk and on the heap, from 0 to 1. */
   public double fullness() {
-    long slices = catalogs.stream().mapToLong(Catalog::heldCount).sum();
     return Math.max(
-        (double) bytes / Math.max(1, bytesMax), (double) slices / Math.max(1, slicesMax));
+        (double) bytes / Math.max(1, bytesMax), (double) slicesHeld() / Math.max(1, slicesMax));
+  }
+
+  public long heapBytes() {
+    return slicesHeld() * HEAP_BYTES_PER_SLICE;
+  }
+
+  private long slicesHeld() {
+    return catalogs.stream().mapToLong(Catalog::heldCount).sum();
   }
 
   public long bytes() {

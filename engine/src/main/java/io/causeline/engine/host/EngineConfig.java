@@ -9,6 +9,9 @@ import java.util.function.ObjLongConsumer;
 
 /** An engine's limits and resources. An engine reads them once, when it is made. */
 public final class EngineConfig {
+  /** What a key takes on the heap: its entry in the index, its timer, and its mark as changed. */
+  public static final int KEY_BYTES = 48;
+
   /** Heap for slices that are kept decoded or indexed, and for their cells. */
   public final long sliceBytes;
 
@@ -86,6 +89,8 @@ public final class EngineConfig {
 
   /** Hears the rule and the time of each trigger that is given up. A gap may span others too. */
   public ObjLongConsumer<String> onUnchecked = (rule, clock) -> {};
+  /** Lowers the limits on the heap while too many of them are reached at once. */
+  public HeapPool heap = HeapPool.unlimited();
 
   public WorkGuard guard = WorkGuard.NONE;
 

@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.order.Graph;
 import java.util.Collection;
 import java.util.Comparator;
@@ -7,18 +9,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Bounds the heap that the records take which a monitor's waiting keys have fetched. */
+/**
+ * Bounds the heap that the records take which a monitor's waiting keys have fetched. They may have
+ * two thirds of its share, and the chains that are made from them the rest.
+ */
 final class FetchedRoom {
   private final Collection<Partition> partitions;
-  private final long bytesMax;
+  private final HeapPool.Share share;
+  private long bytesMax;
   private long bytes;
 
   /** The most that the keys have ever held. */
   long mostBytes;
 
-  FetchedRoom(Collection<Partition> partitions, long bytesMax) {
+  FetchedRoom(Collection<Partition> partitions, EngineConfig config) {
     this.partitions = partitions;
-    this.bytesMax = Math.min(bytesMax, Long.MAX_VALUE / 4);
+    bytesMax = Math.min(config.chainBytesMax, Long.MAX_VALUE / 8);
+    share = config.heap.share(HeapPool.Use.SEARCHES_AND_CHAINS, 3 * bytesMax);
   }
 
   /**
@@ -28,6 +35,8 @@ final class FetchedRoom {
   long bound() {
     List<Graph> graphs = waiting().map(key -> key.graph).toList();
     bytes = graphs.stream().mapToLong(Graph::heapBytes).sum();
+    // Chains take about as much again as the records that they are made from.
+    bytesMax = share.roomWith(bytes + Math.min(bytes, bytesMax)) / 3;
     if (bytes <= bytesMax) {
       graphs.forEach(graph -> graph.isCrowdedOut = false);
       return 2 * bytesMax - bytes;
@@ -61,6 +70,10 @@ final class FetchedRoom {
       bytes -= key.graph.heapBytes();
       key.dropRecords();
     }
+  }
+
+  long bytesForChains() {
+    return bytesMax;
   }
 
   private Stream<Waiting> waiting() {

@@ -21,7 +21,6 @@ final class Flood {
   private static final int CHAINS_BEYOND_ROOM = 1_000;
 
   private final ClauseAllowances limits;
-  private final long chainBytesMax;
   private final FetchedRoom fetched;
   private long room = Integer.MAX_VALUE;
   private long free = room;
@@ -34,9 +33,8 @@ final class Flood {
   private boolean holdsBack;
   private boolean flooding;
 
-  Flood(ClauseAllowances limits, long chainBytesMax, FetchedRoom fetched) {
+  Flood(ClauseAllowances limits, FetchedRoom fetched) {
     this.fetched = fetched;
-    this.chainBytesMax = chainBytesMax;
     this.limits = limits;
   }
 
@@ -71,8 +69,8 @@ final class Flood {
   /** Call it before each turn, also where time is simulated. */
   void boundHeap() {
     long beyondRoom = Math.max(0, -room) * ChainSize.EVENTS_USUAL * ChainSize.EVENT_BYTES;
-    limits.chainRoom.beginTurn(chainBytesMax - beyondRoom);
     limits.searchRoom.beginTurn(fetched.bound());
+    limits.chainRoom.beginTurn(fetched.bytesForChains() - beyondRoom);
   }
 
   boolean mayGiveWay() {

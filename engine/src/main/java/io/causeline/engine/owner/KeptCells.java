@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
@@ -32,6 +33,7 @@ final class KeptCells {
 
   private final EngineConfig config;
   private final Chunks memory;
+  private final HeapPool.Share share;
   private final Plan plan;
   private final NodesById roster;
   private final BiFunction<String, ByteReader, Delivery> reader;
@@ -47,6 +49,7 @@ final class KeptCells {
       BiFunction<String, ByteReader, Delivery> reader) {
     this.config = config;
     this.memory = memory;
+    share = config.heap.share(HeapPool.Use.KEPT_CELLS, config.sliceBytes / HEAP_PART);
     this.plan = plan;
     this.roster = roster;
     this.reader = reader;
@@ -62,7 +65,7 @@ final class KeptCells {
     }
     delivery.kept = true;
     var message = new KeptBytes(new Pages(List.of(delivery.message)));
-    if (heapBytes + message.length() > config.sliceBytes / HEAP_PART) {
+    if (heapBytes + message.length() > share.roomWith(heapBytes)) {
       message.leaveHeap(memory);
     }
     bytes += message.length();
@@ -122,6 +125,7 @@ final class KeptCells {
       }
     }
     unneeded.clear();
+    share.hold(heapBytes);
   }
 
   boolean isEmpty() {

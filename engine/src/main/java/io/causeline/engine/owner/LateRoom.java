@@ -1,7 +1,8 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.owner.late.Snapshot;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.KeptBytes;
@@ -26,11 +27,17 @@ final class LateRoom {
 
   private final EngineConfig config;
   private final Chunks memory;
+  private final HeapPool.Share keysShare;
+  private final HeapPool.Share snapshotsShare;
+  private final HeapPool.Share rowsShare;
   private final List<KeptBytes> snapshots = new ArrayList<>();
 
   LateRoom(EngineConfig config, Chunks memory) {
     this.config = config;
     this.memory = memory;
+    keysShare = config.heap.share(HeapPool.Use.KEYS, Long.MAX_VALUE);
+    snapshotsShare = config.heap.share(HeapPool.Use.SNAPSHOTS, config.sliceBytes / 2);
+    rowsShare = config.heap.share(HeapPool.Use.LATE_ROWS, config.sliceBytes / HEAP_PART);
   }
 
   /** Whether the state's memory has never been used up. */
@@ -53,8 +60,19 @@ final class LateRoom {
   }
 
   boolean fitsHeap(long bytes) {
-    return snapshots.stream().mapToLong(KeptBytes::heapBytes).sum() + bytes
-        <= config.sliceBytes / 2;
+    long held = heapOfSnapshots();
+    return held + bytes <= snapshotsShare.roomWith(held);
+  }
+
+  private long heapOfSnapshots() {
+    return snapshots.stream().mapToLong(KeptBytes::heapBytes).sum();
+  }
+
+  private long heapOfRows(List<Partition> all) {
+    return Stream.concat(firstPasses(all).stream(), latePasses(all).stream())
+        .filter(this::isOnHeap)
+        .mapToLong(pass -> pass.rows.arena().bytesHeld())
+        .sum();
   }
 
   /** Frees what no partition holds any more. */
@@ -68,6 +86,8 @@ final class LateRoom {
       snapshots.stream().filter(one -> !held.contains(one)).forEach(KeptBytes::drop);
       snapshots.removeIf(KeptBytes::isLost);
     }
+    snapshotsShare.hold(heapOfSnapshots());
+    rowsShare.hold(heapOfRows(all));
   }
 
   /**
@@ -85,10 +105,9 @@ final class LateRoom {
     if (memory.canSpare(needed)) {
       return memory;
     }
-    List<Pass> onHeap =
-        Stream.concat(first.stream(), late.stream()).filter(this::isOnHeap).toList();
-    long heapBytes = onHeap.stream().mapToLong(pass -> pass.rows.arena().bytesHeld()).sum();
-    return onHeap.isEmpty() || heapBytes + needed <= config.sliceBytes / HEAP_PART
+    boolean isFirst = Stream.concat(first.stream(), late.stream()).noneMatch(this::isOnHeap);
+    long held = heapOfRows(all);
+    return isFirst || held + needed <= rowsShare.roomWith(held)
         ? new Chunks(LongBuffer::allocate)
         : null;
   }
@@ -129,6 +148,8 @@ final class LateRoom {
       leads = false;
       left -= HeapUse.inAll(late);
     }
+    double keys = HeapUse.inAll(first) + HeapUse.inAll(latePasses(all));
+    keysShare.hold((long) (keys * EngineConfig.KEY_BYTES));
     return stopping;
   }
 

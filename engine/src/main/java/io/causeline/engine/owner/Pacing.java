@@ -77,7 +77,7 @@ final class Pacing {
     this.limits = limits;
     stored = new StoredProgress(toKeys);
 
-    flood = new Flood(limits, config.chainBytesMax, fetched);
+    flood = new Flood(limits, fetched);
   }
 
   /** Call it before each turn. */

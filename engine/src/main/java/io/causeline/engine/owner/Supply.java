@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -43,6 +44,7 @@ final class Supply {
   private final Request.Purpose purpose;
   private final EngineConfig config;
   private final LogStarts logStarts;
+  private final HeapPool.Share share;
   private final @Nullable KeptCells kept;
   private final NavigableMap<Long, Order> orders = new TreeMap<>();
   private long withdrawnBefore;
@@ -58,6 +60,10 @@ final class Supply {
     this.kept = kept;
     this.purpose = purpose;
     this.config = config;
+    boolean isLate = purpose == Request.Purpose.LATE_CHECKING;
+    share =
+        config.heap.share(
+            isLate ? HeapPool.Use.LATE_CELLS_AHEAD : HeapPool.Use.CELLS_AHEAD, config.sliceBytes / 4);
   }
 
   void add(Delivery delivery) {
@@ -66,7 +72,7 @@ final class Supply {
       sliceBytes = delivery.bytes();
       // Slices can be far larger than those by which they were ordered. This one is asked for
       // again.
-      if (!order.awaited && heldBytes() > config.sliceBytes / 4) {
+      if (!order.awaited && heldBytes() > share.roomWith(heldBytes())) {
         order.drops = ++drops;
         order.wasDropped = true;
         return;
@@ -98,7 +104,7 @@ final class Supply {
    * partitions that are {@code followers} come along.
    */
   void request(List<Pass> passes, long followers, Situation situation, Letters letters) {
-    long room = Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1));
+    long room = Math.min(config.slicesAhead, share.roomWith(heldBytes()) / (sliceBytes + 1));
     long ahead = quiet ? 1 : Math.max(1, room);
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
     NavigableMap<Long, Long> cursors = new TreeMap<>();

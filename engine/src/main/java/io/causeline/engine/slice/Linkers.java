@@ -1,5 +1,8 @@
 package io.causeline.engine.slice;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.slice.answer.KeptSlice;
@@ -16,6 +19,9 @@ final class Linkers {
   /** Roughly what a record takes while it is linked: decoded, indexed, and as cells twice. */
   private static final int BYTES_PER_RECORD = 180;
 
+  /** Linking a slice takes about so many times the heap that its cells do. */
+  private static final int BYTES_PER_CELL_BYTE = 5;
+
   private static final double MARGIN = 1.5;
 
   /** One light slice among heavy ones lowers what is expected only to this part. */
@@ -23,6 +29,8 @@ final class Linkers {
 
   private final EngineConfig config;
   private final ArrayDeque<Linker> idle = new ArrayDeque<>();
+  private final HeapPool.Share heap;
+  private final Map<Linker, Long> reserved = new IdentityHashMap<>();
   private int busy;
   private long granted;
 
@@ -34,6 +42,7 @@ final class Linkers {
 
   Linkers(EngineConfig config) {
     this.config = config;
+    heap = config.heap.share(HeapPool.Use.LINKING, Long.MAX_VALUE);
   }
 
   int busy() {
@@ -61,9 +70,18 @@ final class Linkers {
       oneWaits |= share > room - granted;
       return null;
     }
+    long bytes =
+        Math.max(
+            (long) slice.table.size() * BYTES_PER_RECORD,
+            Math.min(share, config.sliceBytes) * BYTES_PER_CELL_BYTE);
+    if (!heap.reserve(bytes)) {
+      oneWaits = true;
+      return null;
+    }
     Linker linker = idle.isEmpty() ? new Linker(types, config.searchMicros) : idle.pop();
     linker.cellBytesMax = share;
     linker.keptBytesMax = room / 2;
+    reserved.put(linker, bytes);
     granted += share;
     busy++;
     // An idle linker keeps the arrays of the largest slice that it has read.
@@ -77,6 +95,8 @@ final class Linkers {
   /** Returns false if the slice has lost events for which all of the room might have sufficed. */
   boolean giveBack(Linker linker, KeptSlice slice, boolean isReusable) {
     busy--;
+    reserved.remove(linker);
+    heap.hold(reserved.values().stream().mapToLong(Long::longValue).sum());
     granted -= linker.cellBytesMax;
     if (isReusable) {
       idle.push(linker);

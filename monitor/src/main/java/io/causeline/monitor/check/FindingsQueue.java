@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.engine.host.HeapPool;
 import static io.causeline.engine.host.ChainSize.EVENTS_USUAL;
 import static io.causeline.engine.host.ChainSize.EVENT_BYTES;
 
@@ -65,7 +66,7 @@ final class FindingsQueue {
   private static final long ROOM_BYTES_MIN = 100L * EVENTS_USUAL * EVENT_BYTES;
 
   private final Ledger ledger;
-  private final long bytesMax;
+  private final HeapPool.Share share;
   private final Map<List<Object>, Report> reports = new LinkedHashMap<>();
   private final List<ViolatedTrigger> violated = new ArrayList<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
@@ -107,9 +108,9 @@ final class FindingsQueue {
     LATE_IN_LONG
   }
 
-  FindingsQueue(Ledger ledger, long bytesMax) {
+  FindingsQueue(Ledger ledger, HeapPool.Share share) {
     this.ledger = ledger;
-    this.bytesMax = bytesMax;
+    this.share = share;
   }
 
   /** {@code told} is the {@code checkedThrough} that their gaps were held against. */
@@ -175,11 +176,15 @@ final class FindingsQueue {
 
   /** Whether its findings could wait for a long round and still leave most of the {@link #room}. */
   boolean hasLittle() {
-    return gaps.isEmpty() && unsentBytes + sentBytes < Math.min(bytesMax, ROOM_BYTES_MIN) / 2;
+    return gaps.isEmpty() && unsentBytes + sentBytes < Math.min(bytesMax(), ROOM_BYTES_MIN) / 2;
+  }
+
+  private long bytesMax() {
+    return share.roomWith(unsentBytes + sentBytes);
   }
 
   boolean isFull() {
-    return unsentBytes + sentBytes > bytesMax;
+    return unsentBytes + sentBytes > bytesMax();
   }
 
   /** How many further reports could be stored without much delay. It may be negative. */
@@ -188,7 +193,7 @@ final class FindingsQueue {
     for (Stored stored : latelyStored) {
       pace += stored.bytes();
     }
-    long most = Math.min(bytesMax, Math.min(ROOM_BYTES_MAX, Math.max(ROOM_BYTES_MIN, pace)));
+    long most = Math.min(bytesMax(), Math.min(ROOM_BYTES_MAX, Math.max(ROOM_BYTES_MIN, pace)));
     return (int) ((most - unsentBytes - sentBytes) / (EVENTS_USUAL * EVENT_BYTES));
   }
 
@@ -208,7 +213,7 @@ final class FindingsQueue {
     boolean urgent = !reports.isEmpty() || !gaps.isEmpty() || late || round == Round.LATE_IN_LONG;
     long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
     boolean gathering =
-        gathers && !secondBegins && !late && unsentBytes < Math.min(bytesMax, ROOM_BYTES_MIN) / 2;
+        gathers && !secondBegins && !late && unsentBytes < Math.min(bytesMax(), ROOM_BYTES_MIN) / 2;
     // With other writers' entries, a round may never grow old.
     boolean awaitsEnd = round == Round.EARLY_IN_LONG && now - writtenAt < Ledger.LONG_ROUND_MICROS;
     if (isEmpty()

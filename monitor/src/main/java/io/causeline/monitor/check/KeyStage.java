@@ -1,5 +1,7 @@
 package io.causeline.monitor.check;
 
+import java.util.function.Function;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
@@ -81,7 +83,7 @@ public final class KeyStage {
   private long lateFindingsWrite;
   private volatile Map<String, RuleCost> costs = Map.of();
 
-  /** {@code bufferBytes} bounds its unread messages, and likewise its unwritten checkpoints. */
+  /** {@code queues} gives the shares of the heap for its messages, findings and checkpoints. */
   public KeyStage(
       Surroundings around,
       Rulebook rulebook,
@@ -91,18 +93,18 @@ public final class KeyStage {
       Executor ledgerReader,
       IntSupplier loadPercent,
       BooleanSupplier calm,
-      long bufferBytes) {
+      Function<HeapPool.Use, HeapPool.Share> queues) {
     this.around = around;
     this.assignment = assignment;
     this.owners = owners;
     this.loadPercent = loadPercent;
     this.calm = calm;
     situations = new Situations(around, rulebook, assignment);
-    mailbox = new Mailbox(bufferBytes);
-    findingsQueue = new FindingsQueue(around.ledger(), bufferBytes);
+    mailbox = new Mailbox(queues.apply(HeapPool.Use.MAIL_FOR_KEYS));
+    findingsQueue = new FindingsQueue(around.ledger(), queues.apply(HeapPool.Use.FINDINGS));
     gapReview = new GapReview(around.ledger(), ledgerReader);
     var suspects = new StoredSuspects(around.ledger(), ledgerReader);
-    partitions = new Partitions(keeper, suspects, findingsQueue, around.counters(), bufferBytes);
+    partitions = new Partitions(keeper, suspects, findingsQueue, around.counters(), queues.apply(HeapPool.Use.CHECKPOINTS_TO_SAVE));
   }
 
   /** Any thread may call it, as it may the getters that follow. */

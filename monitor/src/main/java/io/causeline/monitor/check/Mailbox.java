@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.engine.host.HeapPool;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,18 +11,18 @@ import java.util.function.BiConsumer;
  * again for whatever is dropped. Any thread may add, and one takes.
  */
 final class Mailbox {
-  private final long bytesMax;
+  private final HeapPool.Share share;
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
 
   private record Letter(String from, byte[] message) {}
 
-  Mailbox(long bytesMax) {
-    this.bytesMax = bytesMax;
+  Mailbox(HeapPool.Share share) {
+    this.share = share;
   }
 
   void add(String from, byte[] message) {
-    if (bytes.get() < bytesMax) {
+    if (bytes.get() < share.roomWith(bytes.get())) {
       bytes.addAndGet(message.length);
       letters.add(new Letter(from, message));
     }
@@ -32,5 +33,6 @@ final class Mailbox {
       bytes.addAndGet(-letter.message.length);
       receiver.accept(letter.from, letter.message);
     }
+    share.hold(bytes.get());
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -27,7 +28,7 @@ final class Partitions {
   private final StoredSuspects suspects;
   private final FindingsQueue findingsQueue;
   private final Counters counters;
-  private final long bytesMax;
+  private final HeapPool.Share share;
   private final List<Partition> all =
       IntStream.range(0, Keys.PARTITIONS).mapToObj(Partition::new).toList();
   private final CheckpointSchedule schedule = new CheckpointSchedule();
@@ -67,12 +68,12 @@ final class Partitions {
       StoredSuspects suspects,
       FindingsQueue findingsQueue,
       Counters counters,
-      long bytesMax) {
+      HeapPool.Share share) {
     this.keeper = keeper;
     this.suspects = suspects;
     this.findingsQueue = findingsQueue;
     this.counters = counters;
-    this.bytesMax = bytesMax;
+    this.share = share;
   }
 
   void arrange(KeyOwner engine, Assignment assignment, Situation situation, boolean restoring) {
@@ -82,7 +83,7 @@ final class Partitions {
         adopt(engine, partition, situation, restoring);
       } else if (!owned && engine.holds(partition.number)) {
         // With a last checkpoint, the next owner has next to nothing to take again.
-        if (unwrittenBytes < bytesMax) {
+        if (unwrittenBytes < share.roomWith(unwrittenBytes)) {
           take(engine, List.of(partition.number));
           findingsQueue.hurry();
         }
@@ -118,7 +119,7 @@ final class Partitions {
   }
 
   private boolean admit(Partition partition) {
-    boolean may = partition.unwritten.isEmpty() && unwrittenBytes + expectedBytes < bytesMax;
+    boolean may = partition.unwritten.isEmpty() && unwrittenBytes + expectedBytes < share.roomWith(unwrittenBytes);
     expectedBytes += may ? Math.max(partition.wholeBytes, partition.changeBytes) : 0;
     return may;
   }
@@ -136,6 +137,7 @@ final class Partitions {
         partition.needsWhole |= !first.saved.join();
       }
     }
+    share.hold(unwrittenBytes);
   }
 
   /** Drops the checkpoints whose findings will never be stored. */

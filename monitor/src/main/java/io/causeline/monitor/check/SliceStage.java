@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.slice.SliceOwner;
 import io.causeline.monitor.peer.Calm;
@@ -29,12 +30,12 @@ public final class SliceStage {
       Supplier<Assignment> assignment,
       Supplier<SliceOwner> owners,
       BooleanSupplier calm,
-      long mailBytes) {
+      HeapPool.Share mail) {
     this.around = around;
     this.owners = owners;
     this.calm = calm;
     situations = new Situations(around, rulebook, assignment);
-    mailbox = new Mailbox(mailBytes);
+    mailbox = new Mailbox(mail);
   }
 
   /** Any thread may call it. */

@@ -1,5 +1,6 @@
 package io.causeline.monitor.checkpoint;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.Counters;
@@ -32,8 +33,8 @@ final class Chains {
     void make() throws IOException;
   }
 
-  Chains(ChainFiles files, Surroundings around, long cluster, long heapBytesMax) {
-    unwritten = new UnwrittenChains(heapBytesMax);
+  Chains(ChainFiles files, Surroundings around, long cluster, HeapPool.Share heap) {
+    unwritten = new UnwrittenChains(heap);
     this.files = files;
     this.around = around;
     this.cluster = cluster;

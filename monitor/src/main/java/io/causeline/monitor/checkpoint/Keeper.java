@@ -1,5 +1,7 @@
 package io.causeline.monitor.checkpoint;
 
+import java.util.function.Function;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
@@ -62,7 +64,8 @@ public final class Keeper {
   private final ChainFiles files;
   private final Supplier<Assignment> assignment;
   private final Runnable wake;
-  private final long pullBytesMax;
+  private final HeapPool.Share refused;
+  private final HeapPool.Share pulled;
   private final Absentees absentees;
   private final Queue<Consumer<Chains>> tasks = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Pull> pulls = new TreeMap<>();
@@ -100,12 +103,13 @@ public final class Keeper {
       ChainFiles files,
       Supplier<Assignment> assignment,
       Runnable wake,
-      long pullBytesMax) {
+      Function<HeapPool.Use, HeapPool.Share> queues) {
     this.around = around;
     this.files = files;
     this.assignment = assignment;
     this.wake = wake;
-    this.pullBytesMax = pullBytesMax;
+    refused = queues.apply(HeapPool.Use.CHECKPOINTS_REFUSED);
+    pulled = queues.apply(HeapPool.Use.CHECKPOINTS_TO_RESTORE);
     currentAt = around.monotonic().getAsLong();
     nextCopyAt = currentAt;
     nextLatePullAt = currentAt;
@@ -175,7 +179,7 @@ public final class Keeper {
     }
     Chains chains = loaded;
     if (chains == null) {
-      chains = new Chains(files, around, lineage, pullBytesMax);
+      chains = new Chains(files, around, lineage, refused);
       loaded = chains;
     }
     absentees.passTime(around.isCurrent(view), around.monotonic().getAsLong());
@@ -200,6 +204,7 @@ public final class Keeper {
         backUp(chains, partition, live, now);
       }
     }
+    pulled.hold(pullBytes() + handedBytes());
     return restores.isEmpty() && pulls.isEmpty() ? TICK_MICROS : RESTORING_TICK_MICROS;
   }
 
@@ -295,7 +300,7 @@ public final class Keeper {
     if (!recent && !view.roster().isEmpty() && absentees.areAwaited(restore.begunAt)) {
       return;
     }
-    if (handed.values().stream().mapToLong(Handed::bytes).sum() >= pullBytesMax) {
+    if (!hasRoom(handedBytes(), tip.length())) {
       return;
     }
     List<ChainedCheckpoint> links = gather(chains, partition, pull);
@@ -337,7 +342,7 @@ public final class Keeper {
     dropIfMute(chains, partition, live);
     Pull pull = pulls.get(partition);
     Source source = pull == null && mayStart ? latest(chains, partition, live) : null;
-    if (source != null && pullBytes() < pullBytesMax) {
+    if (source != null && hasRoom(pullBytes(), source.tip.length())) {
       pull = new Pull(partition, source.peer, chains.tip(partition), source.tip);
       pulls.put(partition, pull);
     }
@@ -362,6 +367,16 @@ public final class Keeper {
         pulls.remove(partition);
       }
     }
+  }
+
+  /** One chain may always be on its way, however large, or its partition would never be judged. */
+  private boolean hasRoom(long onTheirWay, long more) {
+    long room = pulled.roomWith(pullBytes() + handedBytes());
+    return onTheirWay == 0 || (onTheirWay < room && pulled.reserve(more));
+  }
+
+  private long handedBytes() {
+    return handed.values().stream().mapToLong(Handed::bytes).sum();
   }
 
   private long pullBytes() {

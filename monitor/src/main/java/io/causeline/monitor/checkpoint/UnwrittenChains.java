@@ -1,5 +1,6 @@
 package io.causeline.monitor.checkpoint;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.wire.Pages;
@@ -19,14 +20,14 @@ final class UnwrittenChains {
 
   record Chain(int partition, ChainTip tip, Pages bytes) {}
 
-  private final long bytesMax;
+  private final HeapPool.Share share;
   private final Map<Integer, Chain> held = new TreeMap<>();
 
   /** The partitions that found no room, in the order of their turns, and when each last tried. */
   private final Map<Integer, Long> waiting = new LinkedHashMap<>();
 
-  UnwrittenChains(long bytesMax) {
-    this.bytesMax = bytesMax;
+  UnwrittenChains(HeapPool.Share share) {
+    this.share = share;
   }
 
   void offer(Chain chain, long now) {
@@ -41,12 +42,13 @@ final class UnwrittenChains {
         held.containsKey(chain.partition)
             ? 0
             : waiting.keySet().stream().takeWhile(it -> it != chain.partition).count();
-    if (others + ahead * chain.bytes.length() < bytesMax) {
+    if (others + ahead * chain.bytes.length() < share.roomWith(others)) {
       held.put(chain.partition, chain);
       waiting.remove(chain.partition);
     } else {
       waiting.put(chain.partition, now);
     }
+    report();
   }
 
   @Nullable Chain get(int partition) {
@@ -55,6 +57,11 @@ final class UnwrittenChains {
 
   void remove(int partition) {
     held.remove(partition);
+    report();
+  }
+
+  private void report() {
+    share.hold(held.values().stream().mapToLong(it -> it.bytes.length()).sum());
   }
 
   List<Chain> all() {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
@@ -42,7 +43,7 @@ public final class Relay {
   private final Supplier<Assignment> assignment;
   private final NodeMarks marks;
   private final Holder holder;
-  private final long bytesMax;
+  private final HeapPool.Share share;
   private final Int2ObjectMap<ArrayDeque<Unconfirmed>> byNode = new Int2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Unconfirmed> byKey = new Long2ObjectOpenHashMap<>();
   private final Map<String, ByteWriter> confirmations = new LinkedHashMap<>();
@@ -152,12 +153,12 @@ public final class Relay {
       Supplier<Assignment> assignment,
       NodeMarks marks,
       Holder holder,
-      long bytesMax) {
+      HeapPool.Share share) {
     this.around = around;
     this.assignment = assignment;
     this.marks = marks;
     this.holder = holder;
-    this.bytesMax = bytesMax;
+    this.share = share;
   }
 
   /** Holds a piece that another intake has sent, on any thread. The next tick confirms it. */
@@ -224,7 +225,7 @@ public final class Relay {
   }
 
   boolean isFull() {
-    return bytes > bytesMax || congested;
+    return bytes > share.roomWith(bytes) || congested;
   }
 
   /** Whether a batch of the node that begins by this time is not yet confirmed. */

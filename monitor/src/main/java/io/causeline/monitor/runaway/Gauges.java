@@ -1,5 +1,7 @@
 package io.causeline.monitor.runaway;
 
+import io.causeline.engine.host.WorkGuard;
+import io.causeline.engine.host.HeapPool;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -12,16 +14,18 @@ import java.util.function.ToLongFunction;
  * What the {@link Lookout} reads of its process.
  *
  * @param freeBytes of the heap. Young objects count as free, since most are garbage
+ * @param reservedBytes the heap that has been reserved for a kind of work, which it may thus take
  * @param allocatedBytes by a thread so far
  * @param cpuMicros of a thread so far
  */
 public record Gauges(
     long heapBytes,
     LongSupplier freeBytes,
+    ToLongFunction<WorkGuard.Kind> reservedBytes,
     ToLongFunction<Thread> allocatedBytes,
     ToLongFunction<Thread> cpuMicros) {
 
-  public static Gauges ofThisProcess() {
+  public static Gauges ofThisProcess(HeapPool pool) {
     Runtime runtime = Runtime.getRuntime();
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     List<MemoryPoolMXBean> lasting =
@@ -31,6 +35,7 @@ public record Gauges(
     return new Gauges(
         runtime.maxMemory(),
         () -> runtime.maxMemory() - lasting.stream().mapToLong(it -> it.getUsage().getUsed()).sum(),
+        kind -> kind == WorkGuard.Kind.SLICE ? pool.heldBy(HeapPool.Use.LINKING) : 0,
         thread -> threads.getThreadAllocatedBytes(thread.getId()),
         thread -> threads.getThreadCpuTime(thread.getId()) / 1_000);
   }

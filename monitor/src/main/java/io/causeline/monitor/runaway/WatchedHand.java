@@ -116,14 +116,16 @@ final class WatchedHand implements WorkGuard.Hand {
       // Work can take a fifth of a small heap before it is first seen.
       seen = seen != null ? seen : new Sighting(now, work, allocatedBefore, cpu);
       seen.mostFreeBytes = Math.max(seen.mostFreeBytes, freeBefore);
-      judge(seen, allocated - seen.allocatedBytes, cpu - seen.cpuMicros, free, gauges.heapBytes());
+      judge(seen, allocated - seen.allocatedBytes, cpu - seen.cpuMicros, free, gauges);
     }
   }
 
-  private void judge(Sighting it, long allocated, long cpu, long free, long heap) {
+  private void judge(Sighting it, long allocated, long cpu, long free, Gauges gauges) {
+    long heap = gauges.heapBytes();
 
     long taken = Math.min(allocated, it.mostFreeBytes - free);
     if (!it.fillsHeap
+        && taken > gauges.reservedBytes().applyAsLong(it.work.kind())
         && taken
             >= Math.max(it.mostFreeBytes * RUNAWAY_SHARE_OF_FREE, heap * RUNAWAY_SHARE_OF_HEAP)) {
       it.fillsHeap = true;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * that a large store does not delay a restart.
  */
 public final class PieceStore {
+  /** What a stored piece takes on the heap: its header, and its entries in two indexes. */
+  public static final int PIECE_BYTES = 200;
+
   private static final int SEGMENTS_LOADED_FIRST = 4;
 
   /** A partition vouches for less than it has taken, by up to this much. */
@@ -150,6 +153,12 @@ public final class PieceStore {
   public boolean hasBacklog() {
     Segments open = segments;
     return open != null && !writeFailed && open.hasBacklog();
+  }
+
+  /** What the index of its pieces takes. */
+  public long heapBytes() {
+    Segments open = segments;
+    return open == null ? 0 : open.pieces() * PIECE_BYTES;
   }
 
   public long bytes() {

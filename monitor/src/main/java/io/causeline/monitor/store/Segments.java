@@ -301,6 +301,10 @@ final class Segments {
     return dropped;
   }
 
+  synchronized long pieces() {
+    return totalPieces;
+  }
+
   /** The latest time at which a piece of the oldest segment begins, or 0. */
   synchronized long oldest() {
     return all.isEmpty() ? 0 : all.firstEntry().getValue().newestSince;

@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.FiveMonitors;
@@ -21,7 +22,7 @@ class RelayTest {
   private final NodeMarks marks = new NodeMarks();
   private final Relay relay =
       new Relay(
-          cluster.surroundings(), cluster::assignment, marks, (header, batch) -> true, 1 << 20);
+          cluster.surroundings(), cluster::assignment, marks, (header, batch) -> true, HeapPool.unlimited().share(HeapPool.Use.RELAYED_BATCHES, 1 << 20));
 
   RelayTest() {
     add(1);

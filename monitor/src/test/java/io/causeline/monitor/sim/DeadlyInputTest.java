@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One slice or one key harms every monitor that takes it up. */
 class DeadlyInputTest {
@@ -76,9 +75,8 @@ class DeadlyInputTest {
     assertThat(world.ledger.gaps).isEmpty();
   }
 
-  /** blame-heavy. */
+  /** blame-heavy. The harmless work takes as much as the deadly, but has reserved it. */
   @Test
-  @ExpectedToFail(value = "blame-heavy", withExceptions = AssertionError.class)
   void norDoTwoThatAreKilledAtWorkWhichLooksDeadly() {
     begin(Kind.SLICE, Harm.ONLY_LOOKS_DEADLY);
     pass(20 * SECOND);
@@ -150,7 +148,7 @@ class DeadlyInputTest {
     private void look(long taken) {
       lookout.look(
           new Gauges(
-              HEAP, () -> HEAP - taken, thread -> taken, thread -> taken == 0 ? 0 : 3 * SECOND));
+              HEAP, () -> HEAP - taken, kind -> harm == Harm.ONLY_LOOKS_DEADLY ? HEAP / 2 : HEAP / 4, thread -> taken, thread -> taken == 0 ? 0 : 3 * SECOND));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.WorkGuard;
@@ -130,10 +131,8 @@ final class SimMonitor {
     Jvm() {
       Peers peers = new Peers(name, world.names(), this::monotonic);
       var around = new Surroundings(this::monotonic, clock, ledger, peers, this::send, counters);
-      var log =
-          new PieceStore.Limits(
-              16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
-      stages = new Stages(around, this, new Stages.Limits(log, 16 << 20));
+      var log = new PieceStore.Limits(16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
+      stages = new Stages(around, this, new Stages.Limits(log, 16 << 20, new HeapPool(192 << 20)));
     }
 
     /** Runs a task in this process: later if it is paused, and never if it has died. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.answer;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.RecordTypes;
@@ -35,12 +36,19 @@ public final class KeptSlices {
   private static final long TIDY_EVERY_MICROS = Slices.MICROS;
   private static final long FEW_BYTES = 1 << 16;
   private static final int SPARE_RECORDS_MAX = 2;
+  private static final double MOST_PER_ROOM = 1.25;
 
   private final NavigableMap<Long, KeptSlice> slices = new TreeMap<>();
   private final ArrayDeque<Records> spare = new ArrayDeque<>();
   private final EngineConfig config;
   private final Map<IndexPages.Paged, KeptSlice> offHeap = new LinkedHashMap<>();
   public final IndexPages pages;
+  private final HeapPool.Share share;
+
+  /** What the parts are measured by. At their worst they add up to {@link #MOST_PER_ROOM} of it. */
+  private long room;
+
+  private long heldBytes;
   private long heapIndexBytes;
   private long cellBytes;
   private long tidiedAt;
@@ -48,6 +56,8 @@ public final class KeptSlices {
 
   public KeptSlices(EngineConfig config) {
     this.config = config;
+    room = config.sliceBytes;
+    share = config.heap.share(HeapPool.Use.KEPT_SLICES, (long) (MOST_PER_ROOM * (double) room));
     pages = new IndexPages(config.indexMemory);
   }
 
@@ -69,14 +79,14 @@ public final class KeptSlices {
   }
 
   public void giveBack(Records records) {
-    if (spare.size() < SPARE_RECORDS_MAX && records.heapBytes() < config.sliceBytes / 8) {
+    if (spare.size() < SPARE_RECORDS_MAX && records.heapBytes() < room / 8) {
       spare.push(records);
     }
   }
 
   /** The rest of the indexes' room is for the slices that are being linked. */
   public boolean hasHeapForIndex() {
-    return heapIndexBytes < config.sliceBytes / 6;
+    return heapIndexBytes < room / 6;
   }
 
   public void setIndex(KeptSlice slice, RecordFinder index) {
@@ -109,25 +119,39 @@ public final class KeptSlices {
    * more than the heap holds in that time.
    */
   public boolean hasRoomForCells() {
-    return cellBytes <= Math.max(config.sliceBytes * 3 / 8, config.sliceCellBytesMax);
+    return cellBytes <= Math.max(room * 3 / 8, config.sliceCellBytesMax);
+  }
+
+  public void tidyIfTooLarge(long now) {
+    long held = heldBytes + decodedSinceTidied;
+    if (held > share.roomWith(held) && now > tidiedAt) {
+      tidyNow(now);
+    }
   }
 
   public void tidy(long now) {
     // Tidying looks at every slice, which an idle monitor need not do often.
     long every =
         decodedSinceTidied < FEW_BYTES && hasRoomForCells() ? 3 * Timing.RETRY : TIDY_EVERY_MICROS;
-    if (now - tidiedAt < every && decodedSinceTidied < config.sliceBytes / 8) {
-      return;
+    if (now - tidiedAt < every && decodedSinceTidied < room / 8) {
+      tidyIfTooLarge(now);
+    } else {
+      tidyNow(now);
     }
+  }
+
+  private void tidyNow(long now) {
+    room = (long) ((double) share.roomWith(heldBytes + decodedSinceTidied) / MOST_PER_ROOM);
     tidiedAt = now;
     decodedSinceTidied = 0;
     long decodedRoom =
-        config.sliceBytes * 3 / 8 - spare.stream().mapToLong(Records::heapBytes).sum();
+        room * 3 / 8 - spare.stream().mapToLong(Records::heapBytes).sum();
     decodedRoom -= tidyPieces(now);
-    long cellRoom = config.sliceBytes / 4;
+    heldBytes = room * 3 / 8 - decodedRoom;
+    long cellRoom = room / 4;
     heapIndexBytes = 0;
     cellBytes = 0;
-    long indexRoom = config.sliceBytes / 4;
+    long indexRoom = room / 4;
     // Late checking links old slices, and all key owners should still find them.
     List<KeptSlice> lastLinkedFirst = new ArrayList<>(slices.descendingMap().values());
     lastLinkedFirst.sort(Comparator.comparingLong(slice -> -slice.linkedAt));
@@ -138,6 +162,8 @@ public final class KeptSlices {
         slice.records = null;
         slice.keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
         giveBack(records);
+      } else if (records != null) {
+        heldBytes += records.heapBytes();
       }
       cellRoom -= slice.cellBytes;
       // Cells that were just made may not have been asked for by all their owners yet.
@@ -157,7 +183,7 @@ public final class KeptSlices {
       boolean idle =
           now - Math.max(slice.usedAt, slice.linkedAt) > Timing.RETRY && !slice.beingLinked;
       // Searches can keep any number of slices in use, so past twice the room those go too.
-      if (indexRoom < (idle ? 0 : -config.sliceBytes / 4) && age > Timing.RETRY && indexBytes > 0) {
+      if (indexRoom < (idle ? 0 : -room / 4) && age > Timing.RETRY && indexBytes > 0) {
         slice.index = null;
       } else {
         heapIndexBytes += indexBytes;
@@ -168,6 +194,8 @@ public final class KeptSlices {
         remove(slice);
       }
     }
+    heldBytes += cellBytes + heapIndexBytes;
+    share.hold(heldBytes);
     offHeap.entrySet().removeIf(entry -> releaseIfUnused(entry.getKey(), entry.getValue()));
   }
 
@@ -189,7 +217,7 @@ public final class KeptSlices {
     long kept = 0;
     for (KeptSlice slice : lastReadFirst) {
       long bytes = slice.decodedPieces.values().stream().mapToLong(Records::heapBytes).sum();
-      if (kept + bytes > config.sliceBytes * 3 / 16 || now - slice.piecesReadAt > PIECES_MICROS) {
+      if (kept + bytes > room * 3 / 16 || now - slice.piecesReadAt > PIECES_MICROS) {
         slice.decodedPieces.clear();
       } else {
         kept += bytes;

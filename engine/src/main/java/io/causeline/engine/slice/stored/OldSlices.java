@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.stored;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
@@ -77,6 +78,7 @@ public final class OldSlices {
   private final Queue<Consumer<@Nullable Archive>> tasks = new ConcurrentLinkedQueue<>();
 
   private final SliceQueue unsent;
+  private final HeapPool.Share index;
   private final Departures departures = new Departures();
 
   /** Up to this age, a slice is searched without the archive. */
@@ -108,8 +110,9 @@ public final class OldSlices {
     this.post = post;
     this.wake = wake;
     this.warn = warn;
-    unstored = new SliceQueue(pieces, config.sliceBytes / 8);
-    unsent = new SliceQueue(pieces, config.sliceBytes / 8);
+    unstored = new SliceQueue(pieces, config.heap.share(HeapPool.Use.SLICES_TO_ARCHIVE, config.sliceBytes / 8));
+    unsent = new SliceQueue(pieces, config.heap.share(HeapPool.Use.SLICES_TO_COPY, config.sliceBytes / 8));
+    index = config.heap.share(HeapPool.Use.ARCHIVE_INDEX, config.sliceBytes / 4);
   }
 
   /** What it takes on disk. Any thread may ask. */
@@ -257,6 +260,7 @@ public final class OldSlices {
       open.repair.tick(known);
       hasItsShare = open.repair.hasItsShare() || known.roster().isEmpty();
       bytes = open.archive.bytes();
+      index.hold(open.archive.heapBytes());
       firstSlice = open.archive.firstSlice();
       isStopped = !open.room.keepsNewSlices();
     } catch (IOException failure) {

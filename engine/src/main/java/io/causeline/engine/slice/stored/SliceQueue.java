@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.stored;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Holdings;
@@ -18,21 +19,21 @@ final class SliceQueue {
   /** A slice, the monitors that are to store it too, and when it came. */
   record Queued(Unstored slice, List<String> backups, long at) {}
 
-  private final long heapBytesMax;
+  private final HeapPool.Share share;
   private final Deque<Queued> slices = new ArrayDeque<>();
   final PieceIndex pieces;
   private long heapBytes;
 
-  SliceQueue(PieceIndex pieces, long heapBytesMax) {
+  SliceQueue(PieceIndex pieces, HeapPool.Share share) {
     this.pieces = pieces;
-    this.heapBytesMax = heapBytesMax;
+    this.share = share;
   }
 
   /** The oldest make way, since other archives have had the most time to fetch those. */
   synchronized void add(Queued next) {
     slices.add(next);
     heapBytes += next.slice.heapBytes();
-    while (heapBytes > heapBytesMax && slices.size() > 1) {
+    while (heapBytes > share.roomWith(heapBytes) && slices.size() > 1) {
       heapBytes -= slices.remove().slice.heapBytes();
     }
   }
@@ -40,6 +41,7 @@ final class SliceQueue {
   synchronized @Nullable Queued poll() {
     Queued next = slices.poll();
     heapBytes -= next == null ? 0 : next.slice.heapBytes();
+    share.hold(heapBytes);
     return next;
   }
 
