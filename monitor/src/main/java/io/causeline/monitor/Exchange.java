@@ -170,7 +170,7 @@ public final class Exchange {
     // After a pause every peer looks dead, until its heartbeats have been read.
     if (!peers.justPaused()) {
       unreachableMembers.follow(peers.members(), live, oneMayLeave(live), machine.monotonic());
-      stages.reassign(view, live, unreachableMembers.givenUp());
+      stages.reassign(view, live, unreachableMembers.givenUp(), awaitsNewLeader(view, live));
       wholeCopies.follow(view, live, unreachableMembers, machine.monotonic());
     }
     stages.relay.tick();
@@ -199,6 +199,18 @@ public final class Exchange {
     starvedAt = delay > Timing.QUICK_RETRY ? now : starvedAt;
     touchWasAtRiskAt = delay > Timing.MONITOR_SILENT / 2 ? now : touchWasAtRiskAt;
     machine.lowerPriority(now - touchWasAtRiskAt < Timing.NODE_SILENT || judging.isFarBehind());
+  }
+
+  /**
+   * Whether checking stands still here for want of a leader. Monitors that are starting or starved
+   * also fail to hear each other, and then it would only add to their work to act on that.
+   */
+  private boolean awaitsNewLeader(View view, Map<String, MonitorState> live) {
+    String leader = view.health().leader();
+    return (leader == null || !live.containsKey(leader))
+        && standing.judging().held() != 0
+        && !isStarved()
+        && around.isLatest(view);
   }
 
   private boolean isStarved() {

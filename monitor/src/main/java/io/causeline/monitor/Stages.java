@@ -297,9 +297,9 @@ public final class Stages {
     return exchange.details();
   }
 
-  void reassign(View view, Map<String, MonitorState> live, Set<String> givenUp) {
+  void reassign(View view, Map<String, MonitorState> live, Set<String> givenUp, boolean isElecting) {
     Assignment before = assignment;
-    assignment = before.next(around.peers().members(), view.workers(), live).givingUp(givenUp);
+    assignment = before.next(around.peers().members(), view.workers(), live).givingUp(givenUp).replacingUnheard(live.keySet(), isElecting);
     if (!assignment.equals(before)) {
       keyLoop.wake();
     }

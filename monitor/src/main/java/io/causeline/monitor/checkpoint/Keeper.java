@@ -55,7 +55,7 @@ public final class Keeper {
   private static final int COPIED_BYTES_PER_MICRO = 8;
   private static final long COPIES_WAIT_MICROS_MAX = 3 * Timing.PROMISE;
 
-  /** While checking is late, checkpoints that were put off must not crowd out the batches. */
+  /** While checking is late, large checkpoints must not crowd out the batches. */
   private static final int LATE_BYTES_PER_MICRO = 24;
 
   private static final int MESSAGES_WAITING_MAX = 1_000;
@@ -286,7 +286,7 @@ public final class Keeper {
                             < (view.workers().contains(peer.name())
                                 ? WORKERS_HANDOVER_MICROS
                                 : HANDOVER_MICROS));
-    if (!around.isCurrent(view) || handingOver) {
+    if (!around.isLatest(view) || handingOver) {
       return;
     }
     Pull pull = pull(chains, partition, live, true);
@@ -297,7 +297,8 @@ public final class Keeper {
     long checkedThrough = view.checkedThrough().get(partition);
     ChainTip tip = pull == null ? chains.tip(partition) : pull.target;
     boolean recent = checkedThrough - Slices.firstMicro(tip.nextSlice()) < RECENT_MICROS;
-    if (!recent && !view.roster().isEmpty() && absentees.areAwaited(restore.begunAt)) {
+    boolean awaitsBetter = !view.roster().isEmpty() && absentees.areAwaited(restore.begunAt);
+    if (!recent && (awaitsBetter || !around.isCurrent(view))) {
       return;
     }
     if (!hasRoom(handedBytes(), tip.length())) {

@@ -25,6 +25,10 @@ public final class Assignment implements Owners {
   private final Set<String> swamped;
 
   private final Set<String> givenUp;
+
+  /** The workers whose partitions the others judge, though the ledger has yet to say so. */
+  private final Set<String> replaced;
+
   private final Set<String> live;
   private final List<String> answering;
   private final List<String> owners = new ArrayList<>();
@@ -37,7 +41,8 @@ public final class Assignment implements Owners {
       Set<String> storing,
       Set<String> diskFails,
       Set<String> swamped,
-      Set<String> givenUp) {
+      Set<String> givenUp,
+      Set<String> replaced) {
     this.self = self;
     this.partitions = partitions;
     this.workers = workers;
@@ -45,6 +50,7 @@ public final class Assignment implements Owners {
     this.diskFails = diskFails;
     this.swamped = swamped;
     this.givenUp = givenUp;
+    this.replaced = replaced;
     live = new HashSet<>(workers);
     live.retainAll(storing);
     answering =
@@ -55,7 +61,7 @@ public final class Assignment implements Owners {
             .toList();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       List<String> order = partitions.order(partition);
-      String owner = order.stream().filter(workers::contains).findFirst().orElse(order.get(0));
+      String owner = order.stream().filter(it -> workers.contains(it) && !replaced.contains(it)).findFirst().orElse(order.get(0));
       owners.add(owner);
       keepers.add(
           Stream.concat(Stream.of(owner), order.stream())
@@ -69,7 +75,7 @@ public final class Assignment implements Owners {
   /** Before anything is known of the others. */
   public static Assignment initial(String self, List<String> members) {
     return new Assignment(
-        self, new PartitionOrder(members), List.of(), Set.of(), Set.of(), Set.of(), Set.of());
+        self, new PartitionOrder(members), List.of(), Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */
@@ -88,14 +94,28 @@ public final class Assignment implements Owners {
       return this;
     }
     PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
-    return new Assignment(self, order, assigned, nowStoring, nowFailing, nowSwamped, givenUp);
+    return new Assignment(self, order, assigned, nowStoring, nowFailing, nowSwamped, givenUp, replaced);
   }
 
   /** The same, with the members that are down and whose copies are to be made again. */
   public Assignment givingUp(Set<String> absent) {
     return absent.equals(givenUp)
         ? this
-        : new Assignment(self, partitions, workers, storing, diskFails, swamped, absent);
+        : new Assignment(self, partitions, workers, storing, diskFails, swamped, absent, replaced);
+  }
+
+  /**
+   * The same, with the partitions of the workers that are not heard given to their next owners. That
+   * begins only in an election, when nobody can decide it and the monitors have nothing else to do,
+   * and ends when those workers are heard or taken out. Two owners of a partition do no harm.
+   */
+  public Assignment replacingUnheard(Set<String> heard, boolean isElecting) {
+    Set<String> unheard = new HashSet<>(isElecting ? workers : replaced);
+    unheard.retainAll(workers);
+    unheard.removeAll(heard);
+    return unheard.equals(replaced)
+        ? this
+        : new Assignment(self, partitions, workers, storing, diskFails, swamped, givenUp, unheard);
   }
 
   @Override
