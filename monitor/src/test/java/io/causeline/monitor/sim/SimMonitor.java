@@ -212,6 +212,7 @@ final class SimMonitor {
       config.guard = guard.apply(lookout);
       config.timeIsReal = true;
       config.slicesMove = true;
+      config.sliceCellBytesMax = 11 << 20;
       config.recordsWorthAThread = 0;
       config.executor = this::link;
       config.searchMicros = Workload.SEARCH_MICROS;
