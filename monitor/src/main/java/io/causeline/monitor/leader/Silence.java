@@ -1,5 +1,7 @@
 package io.causeline.monitor.leader;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -10,7 +12,6 @@ import io.causeline.report.NodeState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -37,6 +38,9 @@ public final class Silence {
   private final Map<Integer, Advance> advances = new HashMap<>();
   private long deafUntil;
 
+  /** When checking last did not wait for a few nodes alone, in cluster time. */
+  private long stragglersSince;
+
   /** How far a node has been heard, and since when. */
   private record Advance(long watermark, long at) {}
 
@@ -57,8 +61,10 @@ public final class Silence {
   public void judge(View view, long now, long monotonic) {
     boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
     long checked = view.overallCheckedThrough();
-    boolean afterOutage =
-        now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
+    boolean afterOutage = now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
+    // A link that never catches up would otherwise keep checking far behind, and so excuse itself.
+    stragglersSince = mayBlame && waitsForStragglers(view, checked, now) ? stragglersSince : now;
+    afterOutage &= now - stragglersSince < Timing.PROMISE;
     for (NodeState node : view.roster()) {
       if (NodeMarks.hasEnded(node)) {
         advances.remove(node.id());
@@ -66,6 +72,20 @@ public final class Silence {
         judge(node, marks.of(node.id()), mayBlame, afterOutage, checked, now);
       }
     }
+  }
+
+  /** Whether most nodes are up to date, and checking has come as far as another has sent. */
+  private boolean waitsForStragglers(View view, long checked, long now) {
+    List<Long> heard =
+        view.roster().stream()
+            .filter(node -> node.status() == NodeState.Status.LIVE)
+            .map(node -> Math.max(marks.of(node.id()).watermark(), node.joinedAt()))
+            .sorted()
+            .toList();
+    return !heard.isEmpty()
+        && now - heard.get(heard.size() / 2) < BACK_MICROS
+        && now - heard.get(0) > Timing.NODE_AWAITED
+        && heard.get(0) - checked < Timing.AGENT_RESENDS;
   }
 
   private void judge(

@@ -83,6 +83,19 @@ class LateNodesTest {
   }
 
   @Test
+  void aSlowLinkDoesNotKeepAllLateOnceAnOverloadIsOver() {
+    world.monitors.forEach(it -> it.microsPerSlice = 400 * MILLI);
+    pass(17 * SECOND);
+    world.agents.get(0).microsPerBatch = 200 * MILLI;
+    pass(25 * SECOND);
+    world.monitors.forEach(SimMonitor::recoverSpeed);
+    pass(20 * SECOND);
+
+    assertThat(world.ledger.view().overallCheckedThrough())
+        .isGreaterThan(world.timeline.now() - 3 * SECOND);
+  }
+
+  @Test
   void theWaitEndsOnceTheNodeIsDeclaredGone() {
     world.agents.get(0).kill();
     pass(5_500 * MILLI);

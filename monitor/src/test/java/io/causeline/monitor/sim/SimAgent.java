@@ -27,6 +27,9 @@ final class SimAgent {
 
   boolean cutOff;
 
+  /** If not 0, its link is so slow that each batch takes this long. */
+  long microsPerBatch;
+
   /** How long it ran before it joined. */
   long unheardMicros;
 
@@ -46,6 +49,7 @@ final class SimAgent {
   private long joinedAt;
   private long skew;
   private long heldUntil;
+  private long linkFreeAt;
   private @Nullable MemoryNode memory;
   private @Nullable Connection connection;
   private int monitorIndex;
@@ -173,8 +177,9 @@ final class SimAgent {
         return;
       }
       for (cursor = cursor < 0 ? -1 : Math.max(cursor, oldest);
-          cursor >= 0 && cursor < spool.size();
+          cursor >= 0 && cursor < spool.size() && linkFreeAt <= timeline.now();
           cursor++) {
+        linkFreeAt = Math.max(linkFreeAt, timeline.now() - BATCH_MICROS) + microsPerBatch;
         toMonitor(new AgentMessage.Batch(spool.get((int) cursor)));
       }
       if (exiting && cursor >= 0 && acked == spool.size() - 1) {

@@ -1,0 +1,47 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Cause;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A backlog's time is given up only if every log that held it has dropped it. */
+class ShortLogTest {
+  @ParameterizedTest(name = "{0} logs are shorter than the backlog")
+  @CsvSource({"2, false", "3, true"})
+  void timeIsSkippedOnlyIfAllThreeHoldersHaveDroppedIt(int shortLogs, boolean skips) {
+    var world = new World(1);
+    try (SimLedger unused = world.ledger) {
+      for (int at = 0; at < world.monitors.size(); at++) {
+        world.logPieces = at < shortLogs ? 60 : 100_000;
+        world.monitors.get(at).start();
+      }
+      world.addAgent();
+      world.addAgent();
+      world.timeline.every(
+          200 * MILLI,
+          () -> {
+            world.workload.book();
+            return true;
+          });
+      pass(world, 10 * SECOND);
+      world.monitors.forEach(it -> it.microsPerSlice = 800 * MILLI);
+      pass(world, 25 * SECOND);
+      world.monitors.forEach(SimMonitor::recoverSpeed);
+      pass(world, 10 * SECOND);
+
+      assertThat(world.ledger.gaps.values().stream().anyMatch(it -> it.cause() == Cause.SKIPPED))
+          .isEqualTo(skips);
+      assertThat(world.oracle.unreported().isEmpty()).isEqualTo(!skips);
+      assertThat(world.ledger.view().overallCheckedThrough())
+          .isGreaterThan(world.timeline.now() - 3 * SECOND);
+    }
+  }
+
+  private static void pass(World world, long micros) {
+    world.timeline.runUntil(world.timeline.now() + micros);
+  }
+}
