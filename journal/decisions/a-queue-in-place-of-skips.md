@@ -25,7 +25,7 @@ Gone: `Skips`, the pace and deadlines in `Lateness`, `Pass.flagSkipped`, the lat
 
 ## What went wrong on the way
 
-- I first let a far-behind monitor count as overload at once. After a restart of all, every monitor is far behind, so a very slow one got 5 s more before it was taken out, and 5 of 9 simulated restarts had a needless gap. The backlog must now last 7.5 s.
+- I first let a far-behind monitor count as overload at once. After a restart of all, every monitor is far behind, so a very slow one got 5 s more before it was taken out, and 5 of 9 simulated restarts had a needless gap. The backlog must now last 7.5 s, by the monotonic clock: the ledger's time leaps over the outage.
 - While checking is far behind, the leader lets any node that is still sending take its time, since after an outage all have a backlog. A skip used to end that patience. With the queue, a node on a slow link kept checking far behind, and so excused itself for good: in the simulation all reports were 23 s late and growing later. The patience now ends once checking has waited for such stragglers alone for 10 s.
 - Snapshots expire by the log's reach. Measured from the present, a cursor that is further behind than that reach would make and drop a snapshot in every turn. They still go by the frontier, and the log's refusals do the rest.
 - The property test's stalls had always ended in a skip. Half of them now end in a backlog, which may leave no gap at all, and the other half in a loss.

@@ -49,7 +49,7 @@ public final class Staffing {
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
 
-  /** The ledger's time when no monitor was last far behind. */
+  /** When no monitor was last far behind. The ledger's time would leap over an outage. */
   private long inReachAt;
 
   private long noneFitAt = Long.MIN_VALUE / 2;
@@ -83,7 +83,7 @@ public final class Staffing {
       boolean starved,
       long now) {
     View view = ledger.view();
-    Strain strain = strain(view, live, marks);
+    Strain strain = strain(view, live, marks, now);
     List<String> workers = choose(view.workers(), live, starved ? Strain.OVERLOADED : strain, now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);
@@ -108,7 +108,7 @@ public final class Staffing {
         : "it and another monitor do not hear each other";
   }
 
-  private Strain strain(View view, Map<String, MonitorState> live, NodeMarks marks) {
+  private Strain strain(View view, Map<String, MonitorState> live, NodeMarks marks, long now) {
     long time = view.rosterTime();
     boolean gains =
         lagTrend.gains(
@@ -119,7 +119,7 @@ public final class Staffing {
                 .map(MonitorState::judging)
                 .toList());
     if (live.values().stream().noneMatch(it -> it.judging().isFarBehind())) {
-      inReachAt = time;
+      inReachAt = now;
     }
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
@@ -129,7 +129,7 @@ public final class Staffing {
       return Strain.CATCHING_UP;
     }
     // After an outage all are far behind at once, and a slow worker must still be found quickly.
-    return time - inReachAt > Timing.OVERLOADED ? Strain.OVERLOADED : Strain.LATE;
+    return now - inReachAt > Timing.OVERLOADED ? Strain.OVERLOADED : Strain.LATE;
   }
 
   List<String> choose(
