@@ -10,6 +10,6 @@
 
 **What stays.** The doubt itself, until that time is checked late. Nothing can tell the two writers apart before then, and to drop the doubt would give false reports if there is such a JVM.
 
-**Tests.** `UnmonitoredWriterTest.aWriteThatWasPutAsideIsNotBlamedOnAnotherJvm` and `lab/finds/run shift-5`.
+**Tests.** `UnmonitoredWriterTest.aWriteThatWasSkippedIsNotBlamedOnAnotherJvm` and `lab/finds/run shift-5`.
 
 **Cost.** After any loss that was not made good, a real writer with no agent gets the wider reason too.

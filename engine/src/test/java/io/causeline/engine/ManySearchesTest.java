@@ -1,11 +1,11 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.HeapPool;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.rules.RuleException;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -289,8 +289,8 @@ class UnmonitoredWriterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, was put aside or lost", "false, a JVM that is not monitored"})
-  void aWriteThatWasPutAsideIsNotBlamedOnAnotherJvm(boolean putAside, String reason)
+  @CsvSource({"true, write was lost", "false, a JVM that is not monitored"})
+  void aWriteThatWasSkippedIsNotBlamedOnAnotherJvm(boolean putAside, String reason)
       throws RuleException {
     Scene scene = scene("must be preceded by" + ACK + "100ms");
     scene.east.start("Order", 1).wakes().writes(putAside ? FOREIGN : 1, 0);

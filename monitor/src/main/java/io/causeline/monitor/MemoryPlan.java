@@ -1,9 +1,9 @@
 package io.causeline.monitor;
 
-import io.causeline.engine.host.EngineConfig;
-import io.causeline.monitor.store.PieceStore;
-import io.causeline.engine.host.HeapPool;
 import com.sun.management.OperatingSystemMXBean;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
+import io.causeline.monitor.store.PieceStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -28,8 +28,6 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   private static final long FIXED_HEAP_BYTES = 96 << 20;
 
   private static final long SMALL_HEAP_BYTES = 1 << 30;
-
-
 
   /** Classes, compiled code, threads, sockets and the ledger's database. */
   private static final long OTHER_NATIVE_BYTES = 400 << 20;

@@ -1,8 +1,7 @@
 package io.causeline.monitor;
 
-import java.util.function.Function;
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
@@ -45,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -136,7 +136,13 @@ public final class Stages {
     recentStates = new RecentStates(engineConfig(false));
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
-    relay = new Relay(around, assigned, marks, this::holdForAgent, queues.apply(HeapPool.Use.RELAYED_BATCHES));
+    relay =
+        new Relay(
+            around,
+            assigned,
+            marks,
+            this::holdForAgent,
+            queues.apply(HeapPool.Use.RELAYED_BATCHES));
     intake = new Intake(around, machine.exchangeThread(), rulebook, relay, marks);
     fetcher = new Fetcher(around, store, marks, assigned);
     refill = new Refill(around, store, fetcher, assigned, this::keepsUp);
@@ -152,7 +158,13 @@ public final class Stages {
             archiveLoop::wake,
             problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
     slices =
-        new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), () -> calm, queues.apply(HeapPool.Use.MAIL_FOR_SLICES));
+        new SliceStage(
+            around,
+            rulebook,
+            assigned,
+            () -> newSliceOwner(post),
+            () -> calm,
+            queues.apply(HeapPool.Use.MAIL_FOR_SLICES));
     keys =
         new KeyStage(
             around,
@@ -297,9 +309,14 @@ public final class Stages {
     return exchange.details();
   }
 
-  void reassign(View view, Map<String, MonitorState> live, Set<String> givenUp, boolean isElecting) {
+  void reassign(
+      View view, Map<String, MonitorState> live, Set<String> givenUp, boolean isElecting) {
     Assignment before = assignment;
-    assignment = before.next(around.peers().members(), view.workers(), live).givingUp(givenUp).replacingUnheard(live.keySet(), isElecting);
+    assignment =
+        before
+            .next(around.peers().members(), view.workers(), live)
+            .givingUp(givenUp)
+            .replacingUnheard(live.keySet(), isElecting);
     if (!assignment.equals(before)) {
       keyLoop.wake();
     }

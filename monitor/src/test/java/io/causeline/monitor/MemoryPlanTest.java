@@ -1,21 +1,21 @@
 package io.causeline.monitor;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.Objects.requireNonNull;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.List;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Random;
-import io.causeline.monitor.store.PieceStore;
-import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.host.HeapPool.Use;
-import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
+import io.causeline.engine.host.HeapPool.Use;
+import io.causeline.monitor.store.PieceStore;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryPlanTest {
   private static final long GB = 1 << 30;

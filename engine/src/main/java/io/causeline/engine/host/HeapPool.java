@@ -11,8 +11,8 @@ import java.util.Map;
  * <ul>
  *   <li>{@link Kind#FIRM} uses cannot shrink without a loss. They are never refused, and their own
  *       limits add up to no more than {@link #FIRM_PART}.
- *   <li>{@link Kind#ELASTIC} uses wait or give way when they are full. They share what the firm ones
- *       leave of that part, and each is assured of a twentieth of its own limit besides.
+ *   <li>{@link Kind#ELASTIC} uses wait or give way when they are full. They share what the firm
+ *       ones leave of that part, and each is assured of a twentieth of its own limit besides.
  *   <li>{@link Kind#URGENT} work comes in pieces that cannot be divided, and checking stands still
  *       without it. {@link #URGENT_PART} is kept for it, which fits the largest piece.
  *   <li>The {@link Kind#CACHE} borrows all that the others do not hold, and gives it back.
@@ -92,8 +92,8 @@ public final class HeapPool {
     }
 
     /**
-     * For urgent work: takes room for a further piece, if there is any. While no urgent work is under
-     * way, any piece is admitted.
+     * For urgent work: takes room for a further piece, if there is any. While no urgent work is
+     * under way, any piece is admitted.
      */
     public boolean reserve(long bytes) {
       synchronized (HeapPool.this) {
@@ -161,7 +161,8 @@ public final class HeapPool {
     long shared = part(FIRM_PART) - firm - beyondAssured;
     return switch (asker.kind) {
       case FIRM -> asker.limit;
-      case ELASTIC -> asker.assured() + Math.max(0, shared - Math.max(0, urgent - part(URGENT_PART)));
+      case ELASTIC ->
+          asker.assured() + Math.max(0, shared - Math.max(0, urgent - part(URGENT_PART)));
       case URGENT -> part(URGENT_PART) + Math.max(0, shared) - urgent;
       case CACHE -> Math.max(asker.assured(), part(CACHE_FILLS_TO) - firm - elastic - urgent);
     };

@@ -1,7 +1,7 @@
 package io.causeline.engine.loss;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Fingerprints;
 import io.causeline.engine.protocol.Outline;
@@ -60,7 +60,10 @@ public final class RecentStates {
 
   public RecentStates(EngineConfig config) {
     generationMax = Math.max(1, config.sliceBytes / 32 / GENERATIONS / BYTES_PER_STATE);
-    config.heap.share(HeapPool.Use.RECENT_WRITES, config.sliceBytes / 32).hold(config.sliceBytes / 32);
+    config
+        .heap
+        .share(HeapPool.Use.RECENT_WRITES, config.sliceBytes / 32)
+        .hold(config.sliceBytes / 32);
     // What a monitor borrows must not push out what it has seen since.
     log = new FingerprintLog(generationMax * GENERATIONS / 2);
   }

@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Messages;

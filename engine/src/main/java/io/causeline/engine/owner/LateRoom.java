@@ -1,8 +1,8 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.owner.late.Snapshot;
-import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.KeptBytes;

@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Letters;
@@ -63,7 +63,8 @@ final class Supply {
     boolean isLate = purpose == Request.Purpose.LATE_CHECKING;
     share =
         config.heap.share(
-            isLate ? HeapPool.Use.LATE_CELLS_AHEAD : HeapPool.Use.CELLS_AHEAD, config.sliceBytes / 4);
+            isLate ? HeapPool.Use.LATE_CELLS_AHEAD : HeapPool.Use.CELLS_AHEAD,
+            config.sliceBytes / 4);
   }
 
   void add(Delivery delivery) {

@@ -1,13 +1,12 @@
 package io.causeline.engine.slice;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.slice.answer.KeptSlice;
 import io.causeline.engine.slice.link.Linker;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ final class Linkers {
   private final EngineConfig config;
   private final ArrayDeque<Linker> idle = new ArrayDeque<>();
   private final HeapPool.Share heap;
-  private final Map<Linker, Long> reserved = new IdentityHashMap<>();
+  private final IdentityHashMap<Linker, Long> reserved = new IdentityHashMap<>();
   private int busy;
   private long granted;
 

@@ -1,10 +1,10 @@
 package io.causeline.monitor.check;
 
-import io.causeline.engine.host.HeapPool;
 import static io.causeline.engine.host.ChainSize.EVENTS_USUAL;
 import static io.causeline.engine.host.ChainSize.EVENT_BYTES;
 
 import io.causeline.engine.host.ChainSize;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Series;

@@ -1,6 +1,5 @@
 package io.causeline.monitor.check;
 
-import java.util.function.Function;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -27,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +104,13 @@ public final class KeyStage {
     findingsQueue = new FindingsQueue(around.ledger(), queues.apply(HeapPool.Use.FINDINGS));
     gapReview = new GapReview(around.ledger(), ledgerReader);
     var suspects = new StoredSuspects(around.ledger(), ledgerReader);
-    partitions = new Partitions(keeper, suspects, findingsQueue, around.counters(), queues.apply(HeapPool.Use.CHECKPOINTS_TO_SAVE));
+    partitions =
+        new Partitions(
+            keeper,
+            suspects,
+            findingsQueue,
+            around.counters(),
+            queues.apply(HeapPool.Use.CHECKPOINTS_TO_SAVE));
   }
 
   /** Any thread may call it, as it may the getters that follow. */

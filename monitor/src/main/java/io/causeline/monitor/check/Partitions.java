@@ -1,7 +1,7 @@
 package io.causeline.monitor.check;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Checkpoint;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
@@ -119,7 +119,9 @@ final class Partitions {
   }
 
   private boolean admit(Partition partition) {
-    boolean may = partition.unwritten.isEmpty() && unwrittenBytes + expectedBytes < share.roomWith(unwrittenBytes);
+    boolean may =
+        partition.unwritten.isEmpty()
+            && unwrittenBytes + expectedBytes < share.roomWith(unwrittenBytes);
     expectedBytes += may ? Math.max(partition.wholeBytes, partition.changeBytes) : 0;
     return may;
   }

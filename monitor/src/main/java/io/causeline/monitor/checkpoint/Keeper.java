@@ -1,8 +1,7 @@
 package io.causeline.monitor.checkpoint;
 
-import java.util.function.Function;
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Checkpoint;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ChainTip;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.causeline.monitor.leader;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -10,8 +8,10 @@ import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.report.NodeState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -61,7 +61,8 @@ public final class Silence {
   public void judge(View view, long now, long monotonic) {
     boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
     long checked = view.overallCheckedThrough();
-    boolean afterOutage = now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
+    boolean afterOutage =
+        now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
     // A link that never catches up would otherwise keep checking far behind, and so excuse itself.
     stragglersSince = mayBlame && waitsForStragglers(view, checked, now) ? stragglersSince : now;
     afterOutage &= now - stragglersSince < Timing.PROMISE;

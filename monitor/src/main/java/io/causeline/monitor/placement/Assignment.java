@@ -61,7 +61,11 @@ public final class Assignment implements Owners {
             .toList();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       List<String> order = partitions.order(partition);
-      String owner = order.stream().filter(it -> workers.contains(it) && !replaced.contains(it)).findFirst().orElse(order.get(0));
+      String owner =
+          order.stream()
+              .filter(it -> workers.contains(it) && !replaced.contains(it))
+              .findFirst()
+              .orElse(order.get(0));
       owners.add(owner);
       keepers.add(
           Stream.concat(Stream.of(owner), order.stream())
@@ -75,7 +79,14 @@ public final class Assignment implements Owners {
   /** Before anything is known of the others. */
   public static Assignment initial(String self, List<String> members) {
     return new Assignment(
-        self, new PartitionOrder(members), List.of(), Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
+        self,
+        new PartitionOrder(members),
+        List.of(),
+        Set.of(),
+        Set.of(),
+        Set.of(),
+        Set.of(),
+        Set.of());
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */
@@ -94,7 +105,8 @@ public final class Assignment implements Owners {
       return this;
     }
     PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
-    return new Assignment(self, order, assigned, nowStoring, nowFailing, nowSwamped, givenUp, replaced);
+    return new Assignment(
+        self, order, assigned, nowStoring, nowFailing, nowSwamped, givenUp, replaced);
   }
 
   /** The same, with the members that are down and whose copies are to be made again. */
@@ -105,9 +117,10 @@ public final class Assignment implements Owners {
   }
 
   /**
-   * The same, with the partitions of the workers that are not heard given to their next owners. That
-   * begins only in an election, when nobody can decide it and the monitors have nothing else to do,
-   * and ends when those workers are heard or taken out. Two owners of a partition do no harm.
+   * The same, with the partitions of the workers that are not heard given to their next owners.
+   * That begins only in an election, when nobody can decide it and the monitors have nothing else
+   * to do, and ends when those workers are heard or taken out. Two owners of a partition do no
+   * harm.
    */
   public Assignment replacingUnheard(Set<String> heard, boolean isElecting) {
     Set<String> unheard = new HashSet<>(isElecting ? workers : replaced);

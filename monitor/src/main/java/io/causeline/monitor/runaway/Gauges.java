@@ -1,8 +1,8 @@
 package io.causeline.monitor.runaway;
 
-import io.causeline.engine.host.WorkGuard;
-import io.causeline.engine.host.HeapPool;
 import com.sun.management.ThreadMXBean;
+import io.causeline.engine.host.HeapPool;
+import io.causeline.engine.host.WorkGuard;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;

@@ -1,8 +1,8 @@
 package io.causeline.monitor.check;
 
-import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.ledger.Ledger;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 class FindingsQueueTest {
   private final List<Findings> written = new ArrayList<>();
   private final List<CompletableFuture<Void>> answers = new ArrayList<>();
-  private final FindingsQueue findingsQueue = new FindingsQueue(ledger(), HeapPool.unlimited().share(HeapPool.Use.FINDINGS, 60_000_000));
+  private final FindingsQueue findingsQueue =
+      new FindingsQueue(ledger(), HeapPool.unlimited().share(HeapPool.Use.FINDINGS, 60_000_000));
   private long now;
   private FindingsQueue.Round round = FindingsQueue.Round.SHORT;
 

@@ -1,8 +1,8 @@
 package io.causeline.monitor.checkpoint;
 
-import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.monitor.checkpoint.UnwrittenChains.Chain;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.wire.Pages;
@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class UnwrittenChainsTest {
   @Test
   void partitionsThatDoNotFitTogetherTakeTurns() {
-    var chains = new UnwrittenChains(HeapPool.unlimited().share(HeapPool.Use.CHECKPOINTS_REFUSED, 300));
+    var chains =
+        new UnwrittenChains(HeapPool.unlimited().share(HeapPool.Use.CHECKPOINTS_REFUSED, 300));
     Set<Integer> copied = new HashSet<>();
     for (int round = 0; round < 4; round++) {
       for (int partition = 0; partition < 12; partition++) {

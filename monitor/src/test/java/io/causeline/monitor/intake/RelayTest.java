@@ -1,8 +1,8 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.monitor.peer.FiveMonitors;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.wire.BatchHeader;
@@ -22,7 +22,11 @@ class RelayTest {
   private final NodeMarks marks = new NodeMarks();
   private final Relay relay =
       new Relay(
-          cluster.surroundings(), cluster::assignment, marks, (header, batch) -> true, HeapPool.unlimited().share(HeapPool.Use.RELAYED_BATCHES, 1 << 20));
+          cluster.surroundings(),
+          cluster::assignment,
+          marks,
+          (header, batch) -> true,
+          HeapPool.unlimited().share(HeapPool.Use.RELAYED_BATCHES, 1 << 20));
 
   RelayTest() {
     add(1);

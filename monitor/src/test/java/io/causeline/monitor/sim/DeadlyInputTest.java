@@ -148,7 +148,11 @@ class DeadlyInputTest {
     private void look(long taken) {
       lookout.look(
           new Gauges(
-              HEAP, () -> HEAP - taken, kind -> harm == Harm.ONLY_LOOKS_DEADLY ? HEAP / 2 : HEAP / 4, thread -> taken, thread -> taken == 0 ? 0 : 3 * SECOND));
+              HEAP,
+              () -> HEAP - taken,
+              kind -> harm == Harm.ONLY_LOOKS_DEADLY ? HEAP / 2 : HEAP / 4,
+              thread -> taken,
+              thread -> taken == 0 ? 0 : 3 * SECOND));
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.monitor.Exchange;
 import io.causeline.monitor.Machine;
@@ -131,7 +131,9 @@ final class SimMonitor {
     Jvm() {
       Peers peers = new Peers(name, world.names(), this::monotonic);
       var around = new Surroundings(this::monotonic, clock, ledger, peers, this::send, counters);
-      var log = new PieceStore.Limits(16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
+      var log =
+          new PieceStore.Limits(
+              16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
       stages = new Stages(around, this, new Stages.Limits(log, 16 << 20, new HeapPool(192 << 20)));
     }
 

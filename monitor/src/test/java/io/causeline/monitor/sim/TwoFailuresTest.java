@@ -1,15 +1,15 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.wire.Keys;
-import io.causeline.monitor.peer.MonitorState;
-import org.junit.jupiter.api.Test;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.monitor.peer.MonitorState;
+import io.causeline.wire.Keys;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

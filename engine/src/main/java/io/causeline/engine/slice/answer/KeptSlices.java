@@ -1,7 +1,7 @@
 package io.causeline.engine.slice.answer;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.slice.link.RecordFinder;
@@ -144,8 +144,7 @@ public final class KeptSlices {
     room = (long) ((double) share.roomWith(heldBytes + decodedSinceTidied) / MOST_PER_ROOM);
     tidiedAt = now;
     decodedSinceTidied = 0;
-    long decodedRoom =
-        room * 3 / 8 - spare.stream().mapToLong(Records::heapBytes).sum();
+    long decodedRoom = room * 3 / 8 - spare.stream().mapToLong(Records::heapBytes).sum();
     decodedRoom -= tidyPieces(now);
     heldBytes = room * 3 / 8 - decodedRoom;
     long cellRoom = room / 4;

@@ -1,9 +1,9 @@
 package io.causeline.engine.slice.stored;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -110,8 +110,12 @@ public final class OldSlices {
     this.post = post;
     this.wake = wake;
     this.warn = warn;
-    unstored = new SliceQueue(pieces, config.heap.share(HeapPool.Use.SLICES_TO_ARCHIVE, config.sliceBytes / 8));
-    unsent = new SliceQueue(pieces, config.heap.share(HeapPool.Use.SLICES_TO_COPY, config.sliceBytes / 8));
+    unstored =
+        new SliceQueue(
+            pieces, config.heap.share(HeapPool.Use.SLICES_TO_ARCHIVE, config.sliceBytes / 8));
+    unsent =
+        new SliceQueue(
+            pieces, config.heap.share(HeapPool.Use.SLICES_TO_COPY, config.sliceBytes / 8));
     index = config.heap.share(HeapPool.Use.ARCHIVE_INDEX, config.sliceBytes / 4);
   }
 

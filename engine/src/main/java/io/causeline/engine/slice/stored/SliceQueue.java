@@ -1,7 +1,7 @@
 package io.causeline.engine.slice.stored;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.archive.Stored;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.slice.link.Unstored;
