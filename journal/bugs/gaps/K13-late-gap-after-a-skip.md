@@ -14,3 +14,5 @@ The 8.5 s alone mended two seeds. In the third the engine's turns are far apart,
 **Cost.** One more look at the keys with a trigger, for each skip whose next slice is slow. It flags nothing that the next slice would not, except a trigger that only waited out the clocks' error.
 
 **Test.** `SkipTest.whatASkipMayHaveSettledIsFlaggedThoughTheNextSliceWaits`, seen failing in all three forms. The three seeds are in `EngineAgreesWithVerifierTest`.
+
+**Since 0.8.0** a skip flags nothing by itself, and its partition vouches for nothing until the next slice. [The overdue gap](../../decisions/the-overdue-gap.md) covers that wait, and the property test has its stand-in there too.

@@ -269,9 +269,11 @@ final class Monitors {
     } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {
       return;
     }
-    // A write's position is awaited as a slow step's outcome is.
+    // A write's position is awaited as a slow step's outcome is, and so is the slice after a skip.
     boolean waitsAddUp =
-        twists.contains(Twist.SLOW_STEPS) || (twists.contains(Twist.CROSSINGS) && sliceIsLate);
+        twists.contains(Twist.SLOW_STEPS)
+            || ((twists.contains(Twist.CROSSINGS) || twists.contains(Twist.FULL_LOG))
+                && sliceIsLate);
     if (!Collections.disjoint(twists, MAY_RUN_LATE)
         || twists.contains(Twist.LATE_NODES)
         || (waitsAddUp && !Collections.disjoint(twists, DELAY_SLICES))) {
