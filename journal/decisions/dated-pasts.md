@@ -51,6 +51,12 @@ Asked for a record, the archives now also say which slices they hold. If those c
 **What that got wrong.** No slice lacks a piece of a node that has ended, so the records of one that ran on passed for earlier ones too. An order through it gave a false race, which a sweep of such hops found.
 It was so before for recent slices. Such a record now counts as lost.
 
+## Cost
+
+`bench/run agent-cost` ran three times before the change and three times after it, in turns, on two cores of an overloaded machine. Allocation is the same: 96 bytes a message and 193 a callback.
+The added time was 313 to 763 ns a message before and 317 to 570 after, and 228 to 264 ns a callback before and 179 to 298 after. That noise would hide any small change.
+A message from another node costs one more load and comparison, which this benchmark does not reach.
+
 ## Not changed
 
 A restart of an agent's process, and a restore, give a short `peer-without-agent` gap. Until a JVM has joined its frames carry no stamp, and its peers cannot tell that it ever will. That time is unrecorded in any case.
