@@ -14,6 +14,8 @@ While news keep coming, a refused item gets every second call at most. One that 
 | A list in the ledger's head, as for items that are set aside | That is written with every entry, so it needs a limit, and past the limit items are lost or block the rest |
 | Replay the feed from the first refused item | One item that is never taken would repeat everything at each round |
 
+At first each new refusal put the next round off, so a receiver that refused something every few minutes never had one. A review found that.
+
 **Cost.** A receiver that never takes some items gets up to ten such calls every 5 minutes.
 
 **Tests.** `WebhookTest.aReportThatIsRefusedOnlyForAWhileArrives`, which failed before, and `aNewLeaderOffersWhatWasRefusedAndRepeatsNothingElse`.

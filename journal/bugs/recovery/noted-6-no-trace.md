@@ -15,7 +15,8 @@ To the engine that is a node which registered and was never heard, a case that i
 |---|---|
 | Who decides that no agent has joined? | The ledger, in the entry that adds the node. Two witnesses and a joining agent cannot race. For that, an ended node keeps its `origin` |
 | What if the agent joins after all? | The stand-in ends as gone. Giving its id to the agent would let late checking clear the time, which is wrong if an earlier JVM of that container died unheard |
-| From when? | From the pod's placing, by the API server's clock, or the container's last end, or the witness's first sight of it if that is earlier. The kubelet's start time alone has the fast clock of skew-6-fast |
+| From when? | From the pod's placing, by the API server's clock, or for a restart from its start or the witness's first sight of it, whichever is earlier. The kubelet's start time alone has the fast clock of skew-6-fast |
+| And a container that keeps crashing before it joins? | Each run is a short gap, and its node is gone at once. At first it was silent until the next restart, and reached back to the last end. That would have made suspects of all missing events for as long as one pod was in a crash loop |
 | How long to wait? | 60 s. An agent joins only when its JVM makes an actor system, and a shell that waits for a database looks like a JVM that is cut off. With 10 s, each slow deploy would have a gap. So this gap is not within the 10 seconds |
 | Which containers? | Those with the variable `CAUSELINE_WATCHED_BY`. Looking for `-javaagent` would also find those of another cluster in the same namespace |
 

@@ -25,6 +25,8 @@ An absence then needs the same kind of proof as beside a lost node: a walk from 
 **With no declaration,** a report that lacks an event assumes `no unmonitored JVM` if any crossing was read, or written, in its window. A walk for each report would be narrower, but floods could not pay for it.
 The assumption does not stop a page, or no flow that begins with a request would page. The finds' runner does not take it as an excuse for a false report.
 
+**Missed at first,** and found by a review: the first event of a `then`, and windows that an `until` or an actor's steps close. Those had no gap, or a late one. `CrossingsTest` now has ten shapes of rule.
+
 **What is left.** An undeclared JVM still gives false reports, which name the assumption, and misses under `must not`.
 
 **Tests.** `CrossingsTest.anEventMayBeBeyondATopicThatIsDeclaredUnmonitored`, `UnmonitoredWriterTest`, and the finds `noted-7` and `K5e`, whose rules now have the declaration.

@@ -22,6 +22,9 @@ from harness.setups.upkeep import PAID, App
 from steps import StepsRig
 
 JOIN_SECONDS = 20
+RACE = """
+rule raced { when any sends Release(id: s) must not be concurrent with any sends Ack(id: s) within 1s }
+"""
 
 
 def start(name: str) -> App:
@@ -43,6 +46,13 @@ def is_answered(name: str, key: int) -> bool:
     return key in rig.reported() or any(covers_time(it, broken_at, 1) for it in gaps)
 
 
+def has_gap_for_races(name: str) -> bool:
+    gaps = rig.listed("gaps")
+    return any(
+        name in it["reason"] and "raced" in it["rules"] and not it.get("nodes") for it in gaps
+    )
+
+
 def running() -> list[str]:
     return [name for name, state in rig.nodes() if state in ("live", "silent")]
 
@@ -51,7 +61,7 @@ own_namespaces()
 own_loopback()
 with StepsRig(1) as rig:
     rig.spool.mkdir()
-    rig.begin(PAID)
+    rig.begin(PAID + RACE)
     kubernetes = ApiServer(rig)
     kubernetes.start_witness(rig.addresses(), JOIN_SECONDS)
     start("brief").exit()
@@ -82,6 +92,16 @@ with StepsRig(1) as rig:
         faults.append("a gap stays open")
     time.sleep(5)
     rig.require_report(late, 3)
+
+    kubernetes.watched_pod("crashed")
+    time.sleep(2)
+    broken_at = time.time() - 1
+    kubernetes.start_container("default", "crashed", "app", ends=True)
+    if not wait_for(lambda: ("crashed", "gone") in rig.nodes(), 10, 1):
+        faults.append("a container that has crashed is waited for")
+    elif not wait_for(lambda: is_answered("crashed", 0) and has_gap_for_races("crashed"), 10, 1):
+        faults.append("a container that has crashed lacks a gap")
+    rig.require_report(late, 4)
     for gap in rig.listed("gaps"):
         say(gap["from"], gap["to"], gap["reason"])
 print("; ".join(faults) or "Each container is a node or a gap")

@@ -29,10 +29,9 @@ final class RefusedItems {
     dueAt = nanos;
   }
 
-  void add(long change, long nanos)
-      throws InterruptedException, ExecutionException, TimeoutException {
+  /** It does not put the next round off, or a receiver that often refuses would never have one. */
+  void add(long change) throws InterruptedException, ExecutionException, TimeoutException {
     store(change, true);
-    endRound(nanos);
   }
 
   /** The change to offer now, if any. */

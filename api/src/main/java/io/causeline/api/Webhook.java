@@ -58,7 +58,7 @@ final class Webhook implements Runnable {
   /** Whether the latest call was a notice that the receiver took. */
   private boolean justNoticed;
 
-  /** Whether the latest call was news that it took, so that a refused item may have a turn. */
+  /** Whether the latest call ended with some news done, so that a refused item may have a turn. */
   private boolean justPosted;
 
   /** The statuses with which the receiver has refused the first item, sent alone. */
@@ -145,10 +145,11 @@ final class Webhook implements Runnable {
               : noticed && refusedWith.contains(answer.status()))) {
         refused(news.size(), answer);
       } else if (!answer.isOwnFault()) {
-        blamed.add(news.get(0).position(), nanos.getAsLong());
+        blamed.add(news.get(0).position());
         passOver(news.get(0), answer);
         from.remove(1);
         from.countGivenUp();
+        justPosted = true;
       } else if (from.setAside()) {
         asideDueAt = aside == null ? nanos.getAsLong() + PAUSE_LONGEST.toNanos() : asideDueAt;
         startAfresh();

@@ -237,6 +237,20 @@ class WebhookTest {
   }
 
   @Test
+  void newRefusalsDoNotPutOffTheOldOnes() {
+    status = body -> body.contains("unloved") ? 400 : 204;
+    monitor.store(Samples.reports(94_000, 1, "unloved"));
+    run(60);
+    status = body -> body.contains("unloved") && !body.contains(Samples.id(94_000)) ? 400 : 204;
+    for (int minute = 1; minute <= 8; minute++) {
+      monitor.store(Samples.reports(94_000 + minute, 1, "unloved"));
+      run(60);
+    }
+
+    assertThat(ids()).contains(Samples.id(94_000));
+  }
+
+  @Test
   void aNewLeaderOffersWhatWasRefusedAndRepeatsNothingElse() {
     status = body -> body.contains("unloved") ? 400 : 204;
     monitor.store(Samples.reports(93_000, 12, "unloved"));

@@ -72,15 +72,8 @@ final class KubernetesStarts {
   synchronized void note(Pod pod) {
     for (ContainerStatus status : KubernetesEnds.statusesOf(pod)) {
       if (isMarked(pod, status.getName())) {
-        ContainerStateTerminated last =
-            status.getLastState() == null ? null : status.getLastState().getTerminated();
-        String lastEnd = last == null ? null : last.getFinishedAt();
         note(pod, status.getName(), status.getLastState(), scheduledAt(pod, status, 1));
-        note(
-            pod,
-            status.getName(),
-            status.getState(),
-            lastEnd != null ? lastEnd : scheduledAt(pod, status, 0));
+        note(pod, status.getName(), status.getState(), scheduledAt(pod, status, 0));
       }
     }
   }

@@ -57,7 +57,7 @@ class KubernetesStartsTest {
     join(3);
 
     assertThat(due(0)).isEmpty();
-    assertThat(due(60)).containsExactly(at(5));
+    assertThat(due(60)).containsExactly(at(10));
   }
 
   @Test

@@ -808,6 +808,38 @@ class CrossingsTest {
         .allMatch(it -> it.assumptions().equals(List.of("no unmonitored JVM")) && it.pages());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "never CONFIRM then RELEASE",
+        "when CONFIRM then RELEASE must be preceded by any receives Confirm(shipment: s) within 5s",
+        "when RELEASE must not be preceded by CONFIRM within 5s",
+        "when RELEASE must not be caused by CONFIRM within 5s",
+        "when RELEASE must not be concurrent with CONFIRM within 2s",
+        "when ACK must not be followed by CONFIRM within 2s",
+        "when ACK must not cause CONFIRM within 2s",
+        "when ACK must be followed by Truck(s) sends Confirm(shipment: s) within 5 steps or 2s",
+        "when ACK must be followed by Truck(s) sends Confirm(shipment: s) within 5 steps or 1h",
+        "history from ACK until CONFIRM when ACK must be followed by Truck sends Release(shipment: s)"
+      })
+  void whateverAnUnmonitoredJvmCouldDecideHasAGap(String shape) throws RuleException {
+    String rule =
+        shape
+            .replace("ACK", "Payment sends Ack(shipment: s)")
+            .replace("RELEASE", "Dock sends Release(shipment: s)")
+            .replace("CONFIRM", "any sends Confirm(shipment: s)");
+    scene = new Scene("unmonitored topic \"paid\" rule r { " + rule + " }");
+    scene.pass(ofSeconds(6));
+    payment = scene.east.start("Payment", 7);
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    scene.pass(ofSeconds(1));
+    releaseAfter(reads(record("paid", 3, PROOF)));
+    scene.pass(ofSeconds(9));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("declares unmonitored"));
+  }
+
   private void begin(String verb) throws RuleException {
     begin(verb, "");
   }

@@ -99,6 +99,9 @@ final class AgendaJudge {
   }
 
   private boolean sawAllEnds(Check check, int cell, long clock) {
+    if (!check.rule.unmonitored().isEmpty()) {
+      return false;
+    }
     Slot until = check.historyUntil;
     // With no key it answers for all, and such a window sees the losses of every node.
     if (until != null

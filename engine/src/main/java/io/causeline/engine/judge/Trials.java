@@ -3,6 +3,7 @@ package io.causeline.engine.judge;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
+import io.causeline.engine.order.UnmonitoredEnds;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -10,6 +11,7 @@ import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Relation;
+import io.causeline.rules.Unmonitored;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -200,7 +202,19 @@ final class Trials {
                 key.graph(), row.id(cell), Relation.PRECEDED_BY, from, row.clock(cell));
         doubt = none.answer() == Answer.NO ? Doubt.LOSS : none.doubt();
       }
+      if (doubt == null && mayBeginUnmonitored(check, cell, from)) {
+        doubt = Doubt.UNMONITORED_END;
+      }
     }
     doubt = doubt != null ? doubt : key.pastInDoubt(check, row.clock(cell));
+  }
+
+  private boolean mayBeginUnmonitored(Check check, int cell, long from) {
+    Unmonitored declared = check.rule.unmonitored();
+    long clock = row.clock(cell);
+    return !declared.isEmpty()
+        && key.coverage.mayHaveCrossed(true, declared.journal(), from, clock + key.skewSince(from))
+        && !UnmonitoredEnds.noneBefore(
+            key.graph(), declared, row.id(cell), Relation.PRECEDED_BY, from, clock);
   }
 }

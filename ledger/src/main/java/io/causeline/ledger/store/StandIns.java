@@ -5,6 +5,7 @@ import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
+import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,17 @@ final class StandIns {
     Head head = state.head;
     long begunAt = Math.max(0, head.time - wish.agoMicros());
     if (head.forgottenNodes.mayHaveRun(begunAt, head.time)
-        || state.roster.list().stream().anyMatch(node -> mayBeItsOwn(node, wish, begunAt))) {
+        || state.roster.list().stream().anyMatch(node -> isOf(wish.run(), node))) {
       return;
     }
     String origin = wish.run().origin().text();
     int id =
         state.roster.register(
             new Command.RegisterNode(RUN + origin, wish.name(), 0, begunAt, origin), head, writing);
+    if (wish.run().endMillis() != ContainerRun.RUNS) {
+      // It has no records to wait for, and a container that keeps crashing must not stay silent.
+      state.roster.setStatus(id, NodeState.Status.GONE, head.time, head, writing);
+    }
     List<String> rules =
         state.rules.current().rules().stream()
             .filter(StoredRules.Installed::on)
@@ -51,12 +56,9 @@ final class StandIns {
     }
   }
 
-  /** Before format 11, a node lost its origin at its end. */
-  private static boolean mayBeItsOwn(NodeState node, Command.ExpectNode wish, long begunAt) {
+  private static boolean isOf(ContainerRun run, NodeState node) {
     Origin origin = parse(node.origin());
-    return origin != null
-        ? wish.run().has(origin)
-        : node.name().equals(wish.name()) && node.joinedAt() >= begunAt;
+    return origin != null && run.has(origin);
   }
 
   /** Ends those of the container that this agent joins from, for they are its run or an earlier. */

@@ -64,6 +64,15 @@ class StandInsTest {
     assertThat(states()).isEmpty();
   }
 
+  @Test
+  void oneForARunThatHasEndedIsGoneAtOnceWhateverElseHasItsPodsName() {
+    store.apply(new Command.RegisterNode("the finder of an earlier run", "shop", 0, 0, null));
+
+    store.apply(new Command.ExpectNode("shop", new ContainerRun("uid/app", "b", 5, 9), MINUTE));
+
+    assertThat(states()).containsExactly(LIVE, GONE);
+  }
+
   private void join(String run, String origin) {
     store.apply(new Command.RegisterNode(run, "shop", 0, 0, origin));
   }

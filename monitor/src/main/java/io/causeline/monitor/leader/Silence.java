@@ -30,6 +30,9 @@ public final class Silence {
   /** No wait for a node makes checking this late, so an outage or an overload has. */
   private static final long FAR_BEHIND_MICROS = Timing.NODE_AWAITED + Timing.AGENT_RESENDS;
 
+  /** A new leader repeats what its predecessor may have left undone in this time. */
+  private static final long NEW_MICROS = 6 * Timing.PROMISE;
+
   private final Ledger ledger;
   private final NodeMarks marks;
   private final Peers peers;
@@ -37,6 +40,7 @@ public final class Silence {
   private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Advance> advances = new HashMap<>();
   private long deafUntil;
+  private int lastStandIn;
 
   /** When checking last did not wait for a few nodes alone, in cluster time. */
   private long stragglersSince;
@@ -69,6 +73,7 @@ public final class Silence {
     for (NodeState node : view.roster()) {
       if (NodeMarks.hasEnded(node)) {
         advances.remove(node.id());
+        flagIfItOnlyStoodIn(node, now);
       } else if (!beingWritten.contains(node.id())) {
         judge(node, marks.of(node.id()), mayBlame, afterOutage, checked, now);
       }
@@ -127,6 +132,16 @@ public final class Silence {
     } else if (unheardFor > Timing.NODE_SILENT
         && (!node.isLate() || (!arriving && heard > node.lateSince()))) {
       write(node, ledger.noteLate(node.id(), since));
+    }
+  }
+
+  /** The node for a container that had ended unheard is gone as it joins, and so never silent. */
+  private void flagIfItOnlyStoodIn(NodeState node, long now) {
+    if (node.since() == node.joinedAt()
+        && node.id() > lastStandIn
+        && now - node.joinedAt() < NEW_MICROS) {
+      lastStandIn = node.id();
+      neverHeard.accept(node);
     }
   }
 
