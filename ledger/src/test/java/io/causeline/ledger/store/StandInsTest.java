@@ -6,6 +6,7 @@ import static io.causeline.report.NodeState.Status.LIVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.StoredRules;
+import io.causeline.report.Cause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.wire.ContainerRun;
@@ -44,7 +45,11 @@ class StandInsTest {
     join("neighbour", "uid/sidecar boot 6000");
     assertThat(states()).containsExactly(LIVE, LIVE, LIVE);
     var gaps = store.query(it -> it.gapsAfter(0, 9));
-    assertThat(gaps).map(change -> Times.micros(change.value().from())).containsExactly(begunAt);
+    // Nothing is ever checked here, so the gap for overdue time is open too.
+    assertThat(gaps)
+        .filteredOn(change -> change.value().cause() != Cause.BEHIND)
+        .map(change -> Times.micros(change.value().from()))
+        .containsExactly(begunAt);
 
     join("own", "uid/app boot 6000");
 
