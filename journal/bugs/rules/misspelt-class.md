@@ -28,6 +28,8 @@ A rule whose `when` is misspelt has no trigger to doubt, so the leader keeps a g
 Until the class comes, nothing tells a late service from a misspelling, and a longer wait would only move that line. So the gap is now withdrawn afterwards, which counts as no deletion.
 `gate` also passes over the gaps of single triggers that showed no suspect, since a build's modules run one after another.
 
+**A refused node has told nothing.** After an upgrade, the old nodes counted as JVMs that lack each name which the catalog did not show. `lab/check upgrade` found it, since 0.7.0's simulator cannot read the new cause. A running node now counts only once this leader has heard it.
+
 ## connectors-17b
 
 The catalog knew only an actor's own class, and whether a declared kind had fitted under any text. Now an actor's start lists its supertypes, and a declaration by class is compared with those and with nothing else.

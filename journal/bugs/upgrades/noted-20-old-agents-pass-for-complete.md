@@ -43,4 +43,5 @@ The date after a plan was made required, and that was undone: six stand-ins for 
 
 **Tests.** `old-agents` now demands a refusal and a gap of every earlier release, and no report. `old-node-through-upgrade` runs two JVMs of 0.7.0 through the upgrade.
 The finds on old mutes restart their application at the upgrade, as the changelog says, and demand what they did. `lab/check upgrade` verifies the old load under its gap, and then a new one by the former limits.
+Its old load is shorter for that: 100 s in place of 140, and in `pekko-upgrade` 90 s in place of 120.
 `DeadNodeSearchTest` has the old files.

@@ -83,7 +83,7 @@ public final class Exchange {
     unheardRaces = new UnheardRaces(around.ledger());
     silence =
         new Silence(around.ledger(), stages.marks, peers, stages.intake::flagTimeBeforeJoining);
-    unknownClasses = new UnknownClasses(around.ledger(), machine.compilerThread());
+    unknownClasses = new UnknownClasses(around.ledger(), stages.marks, machine.compilerThread());
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
     unreadJoins = new UnreadJoins(around.ledger());
     ruleReaches = new RuleReaches(around.ledger());

@@ -47,16 +47,19 @@ public final class UnknownClasses {
       IntStream.range(0, Keys.PARTITIONS).boxed().collect(Collectors.toMap(it -> it, it -> 0L));
 
   private final Ledger ledger;
+  private final NodeMarks marks;
   private final Executor reader;
   private final NeededNames names = new NeededNames();
   private CompletableFuture<?> step = CompletableFuture.completedFuture(null);
   private volatile Set<String> soughtInCatalog = Set.of();
+  private long firstLookedAt;
   private long lookedAt;
   private long withdrawnAt;
 
   /** {@code reader} may wait for the ledger. */
-  public UnknownClasses(Ledger ledger, Executor reader) {
+  public UnknownClasses(Ledger ledger, NodeMarks marks, Executor reader) {
     this.ledger = ledger;
+    this.marks = marks;
     this.reader = reader;
   }
 
@@ -67,6 +70,7 @@ public final class UnknownClasses {
         || rules.version() != view.rules().version()) {
       return;
     }
+    firstLookedAt = firstLookedAt == 0 ? now : firstLookedAt;
     lookedAt = now;
     Set<String> unknown = names.allUnknown(rules, view);
     if (!soughtInCatalog.containsAll(unknown) && !view.roster().isEmpty()) {
@@ -168,10 +172,12 @@ public final class UnknownClasses {
     return due;
   }
 
-  private static boolean hasTold(NodeState node, long rulesSince, long now) {
+  /** A node that has not been heard may be a refused one, from before an upgrade. */
+  private boolean hasTold(NodeState node, long rulesSince, long now) {
     return NodeMarks.hasEnded(node)
         ? node.since() > rulesSince
-        : now - Math.max(rulesSince, node.joinedAt()) > TOLD_WITHIN_MICROS;
+        : now - Math.max(rulesSince, node.joinedAt()) > TOLD_WITHIN_MICROS
+            && marks.of(node.id()).watermark() > firstLookedAt;
   }
 
   /** An event that a clause asks for is left out: if it is missing, its trigger has a gap. */
