@@ -28,7 +28,7 @@ A rule whose `when` is misspelt has no trigger to doubt, so the leader keeps a g
 Until the class comes, nothing tells a late service from a misspelling, and a longer wait would only move that line. So the gap is now withdrawn afterwards, which counts as no deletion.
 `gate` also passes over the gaps of single triggers that showed no suspect, since a build's modules run one after another.
 
-**A refused node has told nothing.** After an upgrade, the old nodes counted as JVMs that lack each name which the catalog did not show. `lab/check upgrade` found it, since 0.7.0's simulator cannot read the new cause. A running node now counts only once this leader has heard it.
+**A refused node has told nothing.** After an upgrade, the old nodes counted as JVMs that lack each name which the catalog did not show. `lab/check upgrade` found it, since 0.7.0's simulator cannot read the new cause. A running node now counts only once this leader has heard it. What is replayed just after the upgrade can still get that cause, since the ledger has no names yet: it errs towards a gap.
 
 ## connectors-17b
 
