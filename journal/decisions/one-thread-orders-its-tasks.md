@@ -14,7 +14,7 @@
 
 **What a review found** (one-thread-more). A task that throws ends its worker with no call of `getTask`, so its end was not noted. A `Callable` inside the framework's function did not count as the application's code. And a pool that was made by reflection passed for the JDK's own.
 
-**Cost.** Two more records for a task that sends, and about one for a task that does not. Other executors pay two reads of the pool's sizes.
+**Cost.** Two more records for a task that sends, and about one for a task that does not. Other executors pay two reads of the pool's sizes, and each callback two tests for null. None of this was timed.
 
 **Tests that changed.** `fixedAfresh`, `scheduledAfresh`, `afterExecute` and the programs of `RandomOrderIT` used a pool of one to show that a reused thread orders nothing. They now use a pool of two whose factory makes only one thread. `utilTimer` now claims order and no cause.
 

@@ -15,6 +15,9 @@ A class may be absent for three good reasons: its jar is not there, the release 
 | Notice only in tests | The user's release is the one that matters |
 | A gap only for the library's own futures | An unwoven library shows nothing, so nothing says which verdicts it touches |
 
+**Cost.** A JVM with Pekko's actors and streams was up after 2.60 s (2.49 to 2.75) in place of 0.7.0's 2.36 s (2.18 to 2.48): five starts each, by turns, on three cores of a busy machine, with no monitor.
+That includes the release's other new hooks. Each class that loads is woven twice, and keeping the trial's result would save one of those. It was not tried.
+
 **A trap.** The JVM shows a transformer no class that is first loaded inside a transformer, and a loader may load classes to find a file. So after each trial the weaver looks through the loaded classes for one that it has not seen.
 That check fired at its first run, for an older fault: weaving a test kit loaded `LinkedBlockingDeque` unhooked.
 
