@@ -14,7 +14,8 @@ and waits for peers and for a trial of a new certificate. `Ledger.resign`, by wh
 | Resign from the outbox's thread | That appends to Ratis's log, which waits when the disk's queue is full. Not built |
 | A thread that only gives up the lead | Chosen: `LeadWatch`. It costs 2.5 wakings a second |
 
-In the find, all 8 hangs handed the lead on after 1.8 to 2.3 s. Before, the leader stayed for all 25 s in 3 of 3 runs.
+In the find, all 8 hangs handed the lead on after 1.4 to 2.1 s. With 0.7.0, the third hang kept the leader for all 25 s.
+The find freezes the disk as soon as the report is gone, and gives up if it never is. It first waited a fixed moment, and so passed when the deletion had been refused.
 
 **A test that did not work.** Ratis's injection point for its log worker fires only when the worker starts, so it cannot hang a running leader's disk.
 `ResignationTest` hangs the supervisor and asks for a resignation instead. Only `lab/finds/run jolt-4` hangs both.

@@ -20,7 +20,7 @@ from harness.setups.faults import FaultyCluster
 HANG_SECONDS = 25
 
 
-def hang(delay: float) -> float:
+def hang() -> float:
     """Returns the oldest that checkedThrough was on a healthy monitor."""
     c.await_ready()
     time.sleep(2)
@@ -29,11 +29,12 @@ def hang(delay: float) -> float:
     other, oldest = (leader + 2) % 5, 0.0
     path = "reports?limit=1&order=earliest&chains=false"
     reports = wait_for(lambda: c.call(other, path)[1].get("reports"), 60) or give_up("no report")
-    began = time.time()
     if not CONTROL:
         deletion = leader, "reports/delete", {"ids": [reports[0]["id"]]}
         threading.Thread(target=c.call, args=deletion, daemon=True).start()
-    time.sleep(delay)
+        path = f"reports/{reports[0]['id']}"
+        wait_for(lambda: c.http(leader, path)[0] == 404, 10, 0.002) or give_up("it was not deleted")
+    began = time.time()
     try:
         sh(f"fsfreeze -f {c.data(leader)}")
         while time.time() < began + HANG_SECONDS:
@@ -61,8 +62,8 @@ with FaultyCluster(heap="384m -XX:TieredStopAtLevel=1") as c:
     c.sim("--nodes", 4, "--actors", 2_000, "--rate", 3_000, "--seconds", 300)
     c.await_load()
     oldest = 0.0
-    for delay in 0.02, 0.04, 0.01, 0.06, 0.03, 0.02, 0.05, 0.08:
-        if (oldest := max(oldest, hang(delay))) > 10:
+    for _ in range(8):
+        if (oldest := max(oldest, hang())) > 10:
             break
 print(f"With one disk hung, checkedThrough was up to {oldest:.0f} s old")
 sys.exit(int(oldest > 10))
