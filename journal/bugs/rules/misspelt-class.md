@@ -30,6 +30,8 @@ Until the class comes, nothing tells a late service from a misspelling, and a lo
 
 **A refused node has told nothing.** After an upgrade, the old nodes counted as JVMs that lack each name which the catalog did not show. `lab/check upgrade` found it, since 0.7.0's simulator cannot read the new cause. A running node now counts only once this leader has heard it. What is replayed just after the upgrade can still get that cause, since the ledger has no names yet: it errs towards a gap.
 
+Two cases of `GateIT` misspell a class. They now demand its gap as well.
+
 ## connectors-17b
 
 The catalog knew only an actor's own class, and whether a declared kind had fitted under any text. Now an actor's start lists its supertypes, and a declaration by class is compared with those and with nothing else.

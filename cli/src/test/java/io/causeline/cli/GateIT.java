@@ -68,9 +68,10 @@ class GateIT {
     assertThat(result.out().lines().filter(line -> line.startsWith("FAILED")))
         .containsExactly(
             "FAILED: 1 violation",
+            "FAILED: 1 gap",
             "FAILED: rule idle was never triggered",
             "FAILED: 2 names that no agent saw");
-    assertThat(result.out()).contains("<== trigger", "[Shop.java:10]");
+    assertThat(result.out()).contains("<== trigger", "[Shop.java:10]", "named Tll");
     assertThat(result.err()).contains("no agent has seen a message 'Refund'");
   }
 
@@ -87,7 +88,8 @@ class GateIT {
             """);
 
     assertThat(result.out().lines().filter(line -> line.startsWith("FAILED")))
-        .containsExactly("FAILED: 2 names that no agent saw");
+        .containsExactly("FAILED: 1 gap", "FAILED: 2 names that no agent saw");
+    assertThat(result.out()).contains("named Tilll");
     assertThat(result.err()).contains("'NoClass'; did you mean 'Till'?", "'NoName'");
   }
 
