@@ -45,3 +45,6 @@ The date after a plan was made required, and that was undone: six stand-ins for 
 The finds on old mutes restart their application at the upgrade, as the changelog says, and demand what they did. `lab/check upgrade` verifies the old load under its gap, and then a new one by the former limits.
 Its old load is shorter for that: 100 s in place of 140, and in `pekko-upgrade` 90 s in place of 120.
 `DeadNodeSearchTest` has the old files.
+
+**`lab/check upgrade` does not pass yet.** Its one whole run, at `RATE=5000` on a busy machine, had nothing false or missed in either load. But the second load reported 108 of 111 violations, where 99% are demanded.
+The other three were suspects near the loss of the old nodes, which had ended under a minute before. The check should probably wait until no rule reaches back to that loss. The limit stays. The rewritten `pekko-upgrade` has not been run.
