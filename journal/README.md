@@ -12,6 +12,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ## Decisions
 
+- [A full log drops its oldest time](decisions/a-full-log-drops.md)
+- [A queue in place of skips](decisions/a-queue-in-place-of-skips.md)
 - [A streamed response is recorded as an actor of its own](decisions/a-response-is-its-own-actor.md)
 - [A smaller archive](decisions/a-smaller-archive.md)
 - [Agendas: planning a visit once for each shape of row](decisions/agendas.md)
@@ -49,6 +51,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What the fixes cost](decisions/cost-of-the-fixes.md)
 - [Hooks for journals' queries and Kafka](decisions/crossings-by-position.md)
 - [Crossings in the engine](decisions/crossings-in-the-engine.md)
+- [Unknown and lost pasts have dates (jolt-1, jolt-2, jolt-5)](decisions/dated-pasts.md)
+- [What a partition owes is a list of debts, all in its checkpoint](decisions/debts-in-the-checkpoint.md)
 - [Link by time slice, judge by key](decisions/divided-design.md)
 - [Dividing the monitor](decisions/dividing-the-monitor.md)
 - [Earlier measurements](decisions/earlier-measurements.md)
@@ -57,6 +61,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Only one who has accounted for a node's records may end it](decisions/ending-dead-nodes.md)
 - [Fault tests from the outside](decisions/fault-tests.md)
 - [Faults on the new data path](decisions/faults-on-the-new-data-path.md)
+- [A fiber is a chain of callbacks (effects)](decisions/fibers-are-chains-of-callbacks.md)
 - [What the file cache costs](decisions/file-cache.md)
 - [Finding an actor gone](decisions/finding-an-actor-gone.md)
 - [A fleet's day in ten minutes](decisions/fleet-day.md)
@@ -100,7 +105,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [How far back a gap must reach](decisions/oldest-open-match.md)
 - [One controller for all that is late](decisions/one-controller.md)
 - [One harness for the finds](decisions/one-harness-for-the-finds.md)
+- [One pool accounts for the heap](decisions/one-heap-pool.md)
 - [One report for a race over many keys](decisions/one-report-for-many-keys.md)
+- [An executor with one thread orders its tasks (one-thread)](decisions/one-thread-orders-its-tasks.md)
 - [An open gap keeps the ten seconds under overload](decisions/open-gap-under-overload.md)
 - [Which outages are gaps, and for whom](decisions/outage-gaps.md)
 - [Naming `no outside order` without ending the pages](decisions/outside-order-and-paging.md)
@@ -110,6 +117,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Where the manual disagreed with itself](decisions/pages-that-disagreed.md)
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
 - [The ledger keeps the peers with no agent](decisions/peers-in-the-ledger.md)
+- [A `persists` causes what its own callback does](decisions/persists-is-a-cause.md)
 - [The quick visit](decisions/quick-visit.md)
 - [Shadow rules, muted groups, and which reports page](decisions/quiet-reports.md)
 - [Does the agent change how often races occur?](decisions/races-in-a-burst.md)
@@ -120,13 +128,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The recorder: one ring for all threads](decisions/recorder-ring.md)
 - [The recorder's spool and its monitor](decisions/recorder-spool.md)
 - [A workload whose every violation is planted](decisions/reference-workload.md)
+- [Reliable delivery is transport](decisions/reliable-delivery.md)
 - [Repeated reads of a Kafka record](decisions/repeated-reads.md)
 - [Replicated matchers, or checkpoint and replay](decisions/replicas-or-checkpoints.md)
 - [Reports use spare time](decisions/report-floods.md)
 - [Reports that explain themselves](decisions/reports-that-explain.md)
 - [A restart of all five](decisions/restart-of-all.md)
+- [The roll call: nothing goes unrecorded in silence](decisions/roll-call.md)
 - [The hardware's limit for one message](decisions/roofline.md)
 - [Room for a burst's indexes and cells](decisions/room-for-a-burst.md)
+- [Packages by process and by job, and finds by subject](decisions/rooms-for-the-code.md)
 - [The rule language and its plan](decisions/rule-language.md)
 - [Work that stops two monitors is given up](decisions/runaway-work.md)
 - [Runs on a thousand machines, and what adding monitors gains](decisions/scale-runs.md)
@@ -134,6 +145,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Shipping from a process of its own](decisions/shipper-process.md)
 - [The short path takes persistence, timers and asks](decisions/short-path-for-persistence.md)
 - [The agent has a short path](decisions/short-path-in-the-agent.md)
+- [A slice names its silent nodes as one set](decisions/silences-as-a-set.md)
 - [Slow hops and step windows](decisions/slow-hops.md)
 - [Time that all monitors have lost](decisions/standstills.md)
 - [Monitors that are starved of processor time](decisions/starved-monitors.md)
@@ -141,23 +153,29 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Recorded limits of gaps, counts and assumptions](decisions/statements-that-stand.md)
 - [Suspects beside a lost machine](decisions/suspects.md)
 - [How monitors cover for each other](decisions/takeover-and-repair.md)
+- [Taking over during the election](decisions/taking-over-during-the-election.md)
 - [Tapes: a load that the simulator cannot make](decisions/tapes.md)
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
 - [Testing that an edit changes no alert](decisions/test-of-harmless-edits.md)
 - [Testing the agent's kinds of bug](decisions/tests-of-the-agents-kinds.md)
 - [What became of the agent's recorded limits](decisions/the-agents-recorded-limits.md)
+- [The gap for lateness follows from the partitions' progress](decisions/the-overdue-gap.md)
 - [Three checks that were loosened, and are restored](decisions/three-checks-restored.md)
 - [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
 - [Which of a request's strands `through` passes](decisions/through-and-own-requests.md)
+- [A batch's times are bounded from both sides](decisions/times-bounded-from-both-sides.md)
 - [Totals, less often](decisions/totals-less-often.md)
 - [From a report to its trace](decisions/trace-ids.md)
 - [The story of a key](decisions/trace.md)
 - [Typed losses](decisions/typed-losses.md)
 - [Actors whose id is unknown](decisions/unknown-ids.md)
+- [Checking waits 8.4 s for a late node](decisions/waiting-for-late-nodes.md)
 - [Order without a message](decisions/waits-and-streams.md)
 - [A chain leaves out a thread's waits for other work (K24)](decisions/waits-in-chains.md)
+- [Weaving breaks nothing: a library is woven whole or not at all](decisions/weaving-breaks-nothing.md)
 - [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
+- [What cannot be known](decisions/what-cannot-be-known.md)
 - [What "checked late" rests on](decisions/what-checked-late-rests-on.md)
 - [What the clocks cannot tell](decisions/what-clocks-cannot-tell.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
@@ -199,6 +217,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What a persistent actor sent as it started did not follow its earlier incarnation (admitted-11)](bugs/actors/before-the-persistence-id.md)
 - [brogue-1: entity factory is a root](bugs/actors/brogue-1-entity-factory-is-a-root.md)
 - [brogue-2: grown routee under through](bugs/actors/brogue-2-grown-routee-under-through.md)
+- [builder-actor-misnamed, builder-entity-unrecorded: an actor of Java's builder alone had no author](bugs/actors/builder-actor-misnamed.md)
 - [Four events that had no record (connectors-1, connectors-9, connectors-11, connectors-16)](bugs/actors/connectors-1-unrecorded-hand-overs.md)
 - [A write that was confirmed after its actor's end was no `persists` (connectors-2)](bugs/actors/connectors-2-late-writes.md)
 - [More wrong kinds, names and ids (connectors-3, -4, -5, -7 and -8)](bugs/actors/connectors-3-kinds-and-ids.md)
@@ -208,6 +227,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [edge-1: a child that was stopped for a throw died of its parent's latest message](bugs/actors/edge-1-supervisors-decision.md)
 - [edge-4: a pool's end came after none of its routees](bugs/actors/edge-4-ends-of-relays.md)
 - [envelope-made: a buffered envelope hid a send, unless its class had been unwrapped before](bugs/actors/envelope-made.md)
+- [envelope-opaque, envelope-proxy: what a buffered envelope holds cannot always be known](bugs/actors/envelope-opaque.md)
 - [guest-10: if another thread changes a message's concurrent map, a key is paired with another entry's value](bugs/actors/guest-10-entries-that-never-existed.md)
 - [guest-2: a typed router that a `Behaviors.setup` returns counts as an actor, so it hides races and its messages are received twice](bugs/actors/guest-2-router-in-a-set-up.md)
 - [guest-3: if an unstashed message stops a typed actor, what `PostStop` sends is caused by the message that unstashed it](bugs/actors/guest-3-stop-for-a-stashed-message.md)
@@ -234,6 +254,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [relay-5: the application's own task was in doubt if its root package had no actor](bugs/actors/relay-5-task-in-another-package.md)
 - [relay-6: a future that a handler makes and completes before `stash` loses its past for other readers](bugs/actors/relay-6-promise-before-a-stash.md)
 - [relay-7: a future that a handler makes and completes has an unknown past while that handler runs on](bugs/actors/relay-7-promise-of-a-busy-handler.md)
+- [replicated-event-loses-its-past, replicated-event-loses-its-cause: two faults of replicated event sourcing](bugs/actors/replicated-event-loses-its-past.md)
 - [`sends Object` matched an actor's traffic with its journal (rules-12)](bugs/actors/rules-12-framework-traffic.md)
 - [Actors got the wrong kind (rules-8, rules-9)](bugs/actors/rules-8-wrong-kinds.md)
 - [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
@@ -271,8 +292,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
 - [noted-33: `agent-check` passed a node whose settings it had not read](bugs/agent/noted-33-agent-check-and-settings.md)
-- [noted-36: an exit waits for up to 4 s while no monitor answers (open)](bugs/agent/noted-36-the-exit-waits.md)
+- [noted-36: an exit waits for up to 4 s while no monitor answers](bugs/agent/noted-36-the-exit-waits.md)
 - [A stack overflow in the middle of a record stops the ring for good (noted-47)](bugs/agent/noted-47-stack-overflow-stops-the-ring.md)
+- [Weaving broke old and new releases of Guava (old-guava, guava-sequencer, guava-all)](bugs/agent/old-guava-weaving-breaks-a-library.md)
 - [outside-8: an application in a loader that shares only the JDK's packages was a gap](bugs/agent/outside-8-closed-loader.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
 - [retry-3: each run of a `CountedCompleter` that is reused with `reinitialize` takes longer than the last](bugs/agent/retry-3-reused-completer.md)
@@ -281,6 +303,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [turns-1: the agent changed a checked exception](bugs/agent/turns-1-checked-exceptions.md)
 - [turns-5b: an actor's thread read up to 1,000 class files](bugs/agent/turns-5b-an-actor-read-class-files.md)
 - [An agent that stayed connected never heard of new monitors](bugs/agent/upkeep-6-agents-miss-new-members.md)
+- [war-namesake: in a WAR, the application's `Done` also matched the framework's](bugs/agent/war-namesake.md)
 - [wary-7: a long queue of tasks ran the application out of memory](bugs/agent/wary-7-long-queue.md)
 - [In a journal's outage, each actor that stopped cost more than the last (jvm-13)](bugs/agent/writes-left-in-a-journals-outage.md)
 
@@ -307,10 +330,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [`groups reopen` forgets that another bug was resolved (hush-2)](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md)
 - [A group stays `resolved` if the report of its bug's return is deleted at once (hush-4)](bugs/alerts/hush-4-deleted-return.md)
 - [Renaming a set ends its mutes (hush-5)](bugs/alerts/hush-5-renamed-set.md)
+- [noted-2: a report that a receiver kept refusing was given up](bugs/alerts/noted-2-refused-reports-were-given-up.md)
 - [noted-29: gaps and suspects of a shadow rule were posted](bugs/alerts/noted-29-second-time-as-a-shadow.md)
 - [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
 - [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
 - [post-2: two webhooks shared one cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md)
+- [Races were counted as assuming nothing](bugs/alerts/races-counted-as-assuming-nothing.md)
 - [A restore paged for old reports, and could hide a new one](bugs/alerts/restore-pages-for-old-reports.md)
 - [store-2: a webhook posted a gap's open version after its closed one](bugs/alerts/store-2-webhook-reopens-a-gap.md)
 - [store-4: a webhook counted items that it had delivered as given up](bugs/alerts/store-4-webhook-counts-taken-as-lost.md)
@@ -368,6 +393,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [page-45: a cleared set's history could not be reached](bugs/clients/page-45-cleared-set.md)
 - [page-46: screens were blank while they loaded, and a move lost the reader's place](bugs/clients/page-46-blank-screens-and-lost-place.md)
 - [page-47: `demo` ignored `TMPDIR`](bugs/clients/page-47-demo-ignores-tmpdir.md)
+- [The page contradicted its chains (page-45, -46, -48, -51 to -53, user-7)](bugs/clients/page-contradicts-its-chains.md)
 - [tell-7b, history-1d and connectors-17b: what three fixes left, and two doubts that were none](bugs/clients/rows-that-stay-open.md)
 - [seed-160400000203: a takeover with no checkpoint counts a moment twice](bugs/clients/seed-160400000203-counted-twice.md)
 - [tell-2: the page behind `causeline web` stayed with a removed monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md)
@@ -439,6 +465,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [retry-6: a callback on Guava's sequential executor loses its past if that executor is busy](bugs/futures/retry-6-sequential-executor.md)
 - [seen-1: `through` did not pass a wait for more than 32 tasks](bugs/futures/seen-1-folds-under-through.md)
 - [A task that a rejection handler queued was a root](bugs/futures/tasks-that-reach-a-pool-unseen.md)
+- [A renamed thread kept its name (user-3)](bugs/futures/user-3-renamed-thread.md)
 
 ### Gaps
 
@@ -486,13 +513,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [libs-11: a new witness does not know the end of a pod that is deleted](bugs/gaps/libs-11-new-witness-forgets-an-end.md)
 - [The witness was blind on a dead connection (libs-9)](bugs/gaps/libs-9-witness-dead-watch.md)
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
-- [loft-1: act while off never ages](bugs/gaps/loft-1-act-while-off-never-ages.md)
+- [loft-1: an act from a time when nothing was recorded never aged](bugs/gaps/loft-1-act-while-off-never-ages.md)
 - [loft-2: remote miss with a hashed kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md)
 - [loft-3: deferred event is an open write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md)
 - [Violations beside a lost node had a gap and no suspect](bugs/gaps/missing-suspects.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [A JVM that was wrongly declared gone, and then died, had no gap (noted-23)](bugs/gaps/noted-23-wrongly-gone.md)
-- [old-thread: `through` doubts the callbacks of a thread that has run for long](bugs/gaps/old-thread-through.md)
+- [One health check made every race under `through` a suspect (jolt-3, old-thread)](bugs/gaps/old-thread-through.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
 - [A peer that only a silent node knew got no gap (ordeal-1, core-4d's rest)](bugs/gaps/ordeal-1-peer-of-a-silent-node.md)
@@ -501,6 +528,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A short silence expires with a long one, and is never checked late (ordeal-3)](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md)
 - [A suspect is cleared while its match is open (ordeal-4)](bugs/gaps/ordeal-4-open-match-is-cleared.md)
 - [page-38: a story from the archive had losses that were none](bugs/gaps/page-38-archived-silence.md)
+- [Triggers stayed unchecked after a paused node had returned](bugs/gaps/paused-node-stays-unchecked.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [A match that late checking had opened was in no later gap (ordeal-2, second-loss's rest)](bugs/gaps/second-loss-rest.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
@@ -513,6 +541,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
 - [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
 - [tally-2: a gap stayed open for good for a peer that has the agent](bugs/gaps/tally-2-monitored-peer-left-behind.md)
+- [An unrelated node's death left triggers unchecked beside crossings (unrelated-rare)](bugs/gaps/unrelated-rare.md)
 - [The roster was taken for all of history](bugs/gaps/upkeep-2-forgotten-nodes.md)
 - [Retention deleted a new gap at once](bugs/gaps/upkeep-4-gap-expires-unseen.md)
 - [A JVM that joins as a new node (verdicts-2, verdicts-10)](bugs/gaps/verdicts-2-restarted-agent-process.md)
@@ -539,11 +568,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admin-7: one gap that ended in the future stopped the retention of all later gaps](bugs/ledger/admin-7-future-gap-stops-retention.md)
 - [audit-3: `checkedThrough` was 10.1 s old with two slow disks (open)](bugs/ledger/audit-3-two-slow-disks.md)
 - [A failed change came back, and undid later ones](bugs/ledger/history-1-late-changes.md)
+- [A delayed change with no basis undid a later one (history-1d)](bugs/ledger/history-1d-change-with-no-basis.md)
 - [A monitor that had left the ledger kept its agents](bugs/ledger/history-2-old-orders.md)
 - [Two monitors gave up their votes behind a one-way cut](bugs/ledger/history-3-votes-given-up.md)
 - [A voter that had missed two restarts could not vote](bugs/ledger/history-4-missed-restarts.md)
 - [A leader that could not exchange records kept the lead](bugs/ledger/history-5-leader-out-of-touch.md)
 - [Damaged logs passed for sound ones](bugs/ledger/history-7-damaged-logs.md)
+- [jolt-4: a leader whose disk hung just after a deletion kept the lead](bugs/ledger/jolt-4-hung-leader-keeps-the-lead.md)
 - [kept-1: a power loss hid damage to the logs](bugs/ledger/kept-1-power-loss-hides-damage.md)
 - [kept-6: a copy that took longer than the log reached never ended](bugs/ledger/kept-6-copy-longer-than-the-log.md)
 - [kept-7: every change sent the whole roster to monitors without a vote](bugs/ledger/kept-7-roster-sent-whole.md)
@@ -585,7 +616,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A report left out that it assumed no outside order](bugs/order/K6a-assumption-left-out.md)
 - [The assumption of a single incarnation is withdrawn](bugs/order/K6a-single-incarnation.md)
-- [K6b: a report that assumes `history` or `no outside order` can be false (open)](bugs/order/K6b-what-a-report-takes-on-trust.md)
+- [K6b: a report that assumes `history` or `no outside order` can be false](bugs/order/K6b-what-a-report-takes-on-trust.md)
 - [A report names no assumption if unrecorded order enters in mid-flow (admitted-3)](bugs/order/admitted-3-order-in-mid-flow.md)
 - [The property test's rarest faults](bugs/order/last-wrong-answers.md)
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
@@ -666,7 +697,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [noted-1: a restore threw away what the agents had spooled](bugs/recovery/noted-1-spools-after-a-restore.md)
 - [Seven stated losses, shown on real processes](bugs/recovery/noted-1-stated-losses.md)
 - [noted-4: earlier events lost with two bad disks, not seen again](bugs/recovery/noted-4-two-bad-disks.md)
-- [A JVM with no spool folder that never reaches a monitor is missed (noted-6, open)](bugs/recovery/noted-6-no-trace.md)
+- [A JVM with no spool folder that never reaches a monitor is missed (noted-6)](bugs/recovery/noted-6-no-trace.md)
 - [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
 - [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
 - [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
@@ -676,7 +707,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [tools-1: a backup beside two older survivors gave false reports](bugs/recovery/tools-1-backup-beside-survivors.md)
 - [A recovery dismissed lost voters that it did not need to (tools-3)](bugs/recovery/tools-3-lost-voters-dismissed.md)
 - [A majority that was given up went on as a second cluster](bugs/recovery/upkeep-1-second-cluster.md)
-- [vault-1: spool command passes over a note](bugs/recovery/vault-1-spool-command-passes-over-a-note.md)
+- [vault-1: the spool command passed over a note](bugs/recovery/vault-1-spool-command-passes-over-a-note.md)
 
 ### Rules
 
@@ -701,11 +732,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
 - [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
 - [A step window that stayed open after an early read](bugs/rules/miss-after-early-read.md)
+- [A misspelt class held for ever, or reported correct flows (misspelt-class, connectors-17b)](bugs/rules/misspelt-class.md)
 - [No rule can name a Scala 3 enum's case with no parameters (outside-4)](bugs/rules/outside-4-enum-case.md)
 - [public-5: different texts were equal if they had unpaired surrogates](bugs/rules/public-5-broken-text.md)
-- [public-5b, public-5c: texts that were made to share a hash are equal (open)](bugs/rules/public-5b-texts-with-one-hash.md)
+- [public-5b, public-5c: texts that were made to share a hash were equal](bugs/rules/public-5b-texts-with-one-hash.md)
 - [Steps under an older plan counted as none (record-2)](bugs/rules/record-2-steps-under-an-old-plan.md)
 - [Every edit of the rules added to every checkpoint (record-6, record-6b)](bugs/rules/record-6-edits-pile-up.md)
+- [A rule could change the application (rule-changes-the-application)](bugs/rules/rule-changes-the-application.md)
 - [rules-1: a message class named `Product` matched every case class](bugs/rules/rules-1-simple-names.md)
 - [What comes after a history's end](bugs/rules/rules-10-after-the-end.md)
 - [A folder that was too large to list was taken to have no namesake (the rest of rules-1b)](bugs/rules/rules-1b-a-folder-too-large.md)
@@ -730,6 +763,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A key with text before it is refused (cellar-4)](bugs/security/cellar-4-key-with-a-preamble.md)
 - [A refused renewal keeps a removed authority trusted (census-2)](bugs/security/census-2-refused-renewal-keeps-an-authority.md)
 - [Good keys of administrators and agents are refused (census-3, census-3b)](bugs/security/census-3-good-key-is-refused.md)
+- [A hashed value stayed in the clear in the ring's file (hashed-value-stays-in-the-ring)](bugs/security/hashed-value-stays-in-the-ring.md)
 - [kept-8: open connections outlived their authority](bugs/security/kept-8-open-connections.md)
 - [The witness kept the credentials of its start (libs-7)](bugs/security/libs-7-witness-old-credentials.md)
 - [The witness was an admin (noted-42)](bugs/security/noted-42-witness-was-an-admin.md)
@@ -756,6 +790,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [`Source.future` lost its cause if the future was complete (bridge-6)](bugs/services/bridge-6-complete-future.md)
 - [A record whose topic an interceptor changed was cut from its write (bridge-7, outside-9)](bugs/services/bridge-7-rerouted-topic.md)
 - [The chunks that Play's client streamed were no entrances (bridge-9)](bugs/services/bridge-9-streamed-response.md)
+- [Confluent's builds of Kafka's client counted as unknown (confluent-client)](bugs/services/confluent-client-counted-as-unknown.md)
 - [Crossings under other programs](bugs/services/crossings-other-programs.md)
 - [dialect-3: an offer that replaces a waiting one takes its causes](bugs/services/dialect-3-replaced-offer.md)
 - [dialect-4: a wait in the function of `batch` is no cause of the batch](bugs/services/dialect-4-wait-in-a-batch.md)
@@ -780,6 +815,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The later parts of a split batch lost their commit (outside-5)](bugs/services/outside-5-split-batch.md)
 - [outside-6: what came out of a `flatMapConcat` with a parallelism lost its causes](bugs/services/outside-6-wide-concat.md)
 - [outside-7: the first record of a transactional stream lost its causes](bugs/services/outside-7-first-transaction.md)
+- [The answer to a malformed request was no exit (parsing-error)](bugs/services/parsing-error-answer-was-no-exit.md)
 - [relay-3: a node with no gRPC is a gap once it listens to a `Context` of grpc-context 1.27](bugs/services/relay-3-old-grpc-context.md)
 - [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
@@ -815,6 +851,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
+- [The verifier was widened twice with no test of its own](bugs/tests/verifier-widened-with-no-test.md)
 
 ### Upgrades
 
@@ -825,7 +862,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A mute on reports of 0.6.0 is accepted and mutes nothing (hush-1)](bugs/upgrades/hush-1-new-mute-mutes-nothing.md)
 - [`rules apply` hands a mute of 0.6.0 to a newer clause (hush-3)](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md)
 - [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
-- [An old agent passes for complete (noted-20, open)](bugs/upgrades/noted-20-old-agents-pass-for-complete.md)
+- [An old agent passes for complete (noted-20)](bugs/upgrades/noted-20-old-agents-pass-for-complete.md)
 - [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
 - [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
@@ -913,7 +950,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `agent-19` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
 | `all-empty` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md) |
-| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
+| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [losses-with-no-fix](decisions/losses-with-no-fix.md), [what-cannot-be-known](decisions/what-cannot-be-known.md) |
 | `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
@@ -957,7 +994,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `blame-1` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
 | `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
 | `blame-3` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
-| `blame-heavy` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
+| `blame-heavy` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md), [one-heap-pool](decisions/one-heap-pool.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
 | `bridge-3` | [bridge-3-request-sent-again](bugs/services/bridge-3-request-sent-again.md) |
@@ -978,6 +1015,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `bridge-18` | [bridge-18-repeated-batch](bugs/services/bridge-18-repeated-batch.md) |
 | `brogue-1` | [brogue-1-entity-factory-is-a-root](bugs/actors/brogue-1-entity-factory-is-a-root.md) |
 | `brogue-2` | [brogue-2-grown-routee-under-through](bugs/actors/brogue-2-grown-routee-under-through.md) |
+| `builder-actor-misnamed` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
+| `builder-entity-unrecorded` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
 | `cellar-1` | [cellar-1-renewal-that-cannot-work](bugs/security/cellar-1-renewal-that-cannot-work.md) |
 | `cellar-2` | [cellar-2-renewal-read-once](bugs/security/cellar-2-renewal-read-once.md) |
 | `cellar-3` | [cellar-3-renewed-agent-still-alerts](bugs/alerts/cellar-3-renewed-agent-still-alerts.md) |
@@ -1003,7 +1042,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chore-6` | [chore-6-witness-waits-through-an-outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [clients-2-repeated-late-check](bugs/alerts/clients-2-repeated-late-check.md) |
-| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
+| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md) |
 | `clients-4` | [clients-4-reports-that-never-paged](bugs/alerts/clients-4-reports-that-never-paged.md) |
 | `clients-5` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
 | `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
@@ -1014,6 +1053,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `clients-11` | [clients-11-dropped-filter](bugs/clients/clients-11-dropped-filter.md) |
 | `close-1` | [close-1-a-task-passed-for-a-root](bugs/futures/close-1-a-task-passed-for-a-root.md), [close-1b-discarded-tasks](bugs/futures/close-1b-discarded-tasks.md), [close-1c-a-task-with-a-roots-hash](bugs/futures/close-1c-a-task-with-a-roots-hash.md) |
 | `close-2` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |
+| `confluent-client` | [confluent-client-counted-as-unknown](bugs/services/confluent-client-counted-as-unknown.md) |
 | `connectors-1` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
 | `connectors-2` | [connectors-2-late-writes](bugs/actors/connectors-2-late-writes.md) |
 | `connectors-3` | [connectors-3-kinds-and-ids](bugs/actors/connectors-3-kinds-and-ids.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
@@ -1030,11 +1070,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `connectors-14` | [connectors-14-inherited-jvm-options](bugs/gate/connectors-14-inherited-jvm-options.md) |
 | `connectors-15` | [connectors-12-searches](bugs/clients/connectors-12-searches.md) |
 | `connectors-16` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
-| `connectors-17` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [connectors-17-misspelt-declaration](bugs/gate/connectors-17-misspelt-declaration.md) |
+| `connectors-17` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [connectors-17-misspelt-declaration](bugs/gate/connectors-17-misspelt-declaration.md), [misspelt-class](bugs/rules/misspelt-class.md) |
 | `container-1` | [outage-gaps](decisions/outage-gaps.md) |
 | `container-2` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `container-3` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
 | `container-4` | [outage-gaps](decisions/outage-gaps.md) |
+| `container-never-joins` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `core-1` | [core-1-misdated-records](bugs/clocks/core-1-misdated-records.md) |
 | `core-2` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
 | `core-3` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
@@ -1069,11 +1110,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md), [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
 | `edits` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md), [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md), [test-of-harmless-edits](decisions/test-of-harmless-edits.md) |
+| `effects` | [page-23-effects-said-to-be-no-trigger](bugs/clients/page-23-effects-said-to-be-no-trigger.md), [page-24-hidden-end-cuts-effects](bugs/clients/page-24-hidden-end-cuts-effects.md), [fibers-are-chains-of-callbacks](decisions/fibers-are-chains-of-callbacks.md) |
+| `effects-waiter-comes-late` | [fibers-are-chains-of-callbacks](decisions/fibers-are-chains-of-callbacks.md) |
 | `encore-1` | [encore-1-peer-in-a-long-silence](bugs/gaps/encore-1-peer-in-a-long-silence.md) |
 | `encore-2` | [encore-2-neighbour-removes-a-run-past-a-restore](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md) |
 | `envelope-made` | [envelope-made](bugs/actors/envelope-made.md) |
-| `envelope-opaque` | [envelope-made](bugs/actors/envelope-made.md), [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
-| `envelope-proxy` | [envelope-made](bugs/actors/envelope-made.md) |
+| `envelope-opaque` | [envelope-opaque](bugs/actors/envelope-opaque.md) |
+| `envelope-proxy` | [envelope-opaque](bugs/actors/envelope-opaque.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
@@ -1099,6 +1142,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `gone-8` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `gone-9` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `gone-10` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `guava-all` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
+| `guava-sequencer` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
 | `guest-1` | [loop-on-one-key](bugs/overload/loop-on-one-key.md) |
 | `guest-2` | [guest-2-router-in-a-set-up](bugs/actors/guest-2-router-in-a-set-up.md), [unstashing-into-a-router](bugs/actors/unstashing-into-a-router.md) |
 | `guest-3` | [guest-3-stop-for-a-stashed-message](bugs/actors/guest-3-stop-for-a-stashed-message.md) |
@@ -1109,8 +1154,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `guest-8` | [guest-8-found-gone-and-stashed](bugs/actors/guest-8-found-gone-and-stashed.md) |
 | `guest-9` | [a-count-that-gossip-lowers](bugs/actors/a-count-that-gossip-lowers.md), [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
 | `guest-10` | [guest-10-entries-that-never-existed](bugs/actors/guest-10-entries-that-never-existed.md) |
-| `heap-sum` | [many-searches-at-once](bugs/overload/many-searches-at-once.md) |
-| `history-1` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
+| `hashed-value-stays-in-the-ring` | [hashed-value-stays-in-the-ring](bugs/security/hashed-value-stays-in-the-ring.md) |
+| `heap-sum` | [many-searches-at-once](bugs/overload/many-searches-at-once.md), [one-heap-pool](decisions/one-heap-pool.md) |
+| `history-1` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md) |
 | `history-2` | [history-2-old-orders](bugs/ledger/history-2-old-orders.md) |
 | `history-3` | [history-3-votes-given-up](bugs/ledger/history-3-votes-given-up.md) |
 | `history-4` | [history-4-missed-restarts](bugs/ledger/history-4-missed-restarts.md) |
@@ -1134,6 +1180,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `idiom-3` | [idiom-3-streamed-after-an-ask](bugs/services/idiom-3-streamed-after-an-ask.md) |
 | `idiom-4` | [idiom-4-last-of-a-group](bugs/services/idiom-4-last-of-a-group.md) |
+| `jolt-1` | [dated-pasts](decisions/dated-pasts.md) |
+| `jolt-2` | [dated-pasts](decisions/dated-pasts.md) |
+| `jolt-3` | [old-thread-through](bugs/gaps/old-thread-through.md) |
+| `jolt-4` | [jolt-4-hung-leader-keeps-the-lead](bugs/ledger/jolt-4-hung-leader-keeps-the-lead.md) |
+| `jolt-5` | [dated-pasts](decisions/dated-pasts.md) |
 | `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |
 | `judge-2` | [steps-of-a-namesake](bugs/order/steps-of-a-namesake.md) |
 | `judge-3` | [unreadable-element-of-a-cause](bugs/rules/unreadable-element-of-a-cause.md) |
@@ -1229,14 +1280,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `loft-2` | [loft-2-remote-miss-with-a-hashed-kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md) |
 | `loft-3` | [loft-3-deferred-event-is-an-open-write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md) |
 | `loop-completes` | [loop-completes](bugs/futures/loop-completes.md) |
+| `misspelt-class` | [misspelt-class](bugs/rules/misspelt-class.md) |
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
 | `noted-1` | [noted-1-spools-after-a-restore](bugs/recovery/noted-1-spools-after-a-restore.md), [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
-| `noted-2` | [losses-with-no-fix](decisions/losses-with-no-fix.md) |
+| `noted-2` | [noted-2-refused-reports-were-given-up](bugs/alerts/noted-2-refused-reports-were-given-up.md) |
 | `noted-3` | [noted-3-burst-never-archived](bugs/overload/noted-3-burst-never-archived.md) |
 | `noted-4` | [noted-4-two-bad-disks](bugs/recovery/noted-4-two-bad-disks.md) |
-| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
+| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
 | `noted-6` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
 | `noted-8` | [noted-8-unseen-transports](bugs/services/noted-8-unseen-transports.md) |
@@ -1262,7 +1314,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
 | `noted-29` | [noted-29-second-time-as-a-shadow](bugs/alerts/noted-29-second-time-as-a-shadow.md) |
 | `noted-30` | [statements-that-stand](decisions/statements-that-stand.md) |
-| `noted-31` | [statements-that-stand](decisions/statements-that-stand.md) |
+| `noted-31` | [debts-in-the-checkpoint](decisions/debts-in-the-checkpoint.md), [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-32` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-33` | [noted-33-agent-check-and-settings](bugs/agent/noted-33-agent-check-and-settings.md) |
 | `noted-34` | [limits-with-no-test](decisions/limits-with-no-test.md) |
@@ -1287,7 +1339,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-53` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-54` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-55` | [limits-with-no-test](decisions/limits-with-no-test.md) |
-| `noted-56` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-56` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [a-queue-in-place-of-skips](decisions/a-queue-in-place-of-skips.md) |
 | `noted-57` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-58` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-59` | [limits-with-no-test](decisions/limits-with-no-test.md) |
@@ -1307,9 +1359,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-75` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `old-agents` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-clusters` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `old-guava` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
+| `old-node-through-upgrade` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md) |
 | `old-thread` | [old-thread-through](bugs/gaps/old-thread-through.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
+| `one-thread` | [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `one-thread-more` | [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `one-thread-through` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
 | `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
 | `operator-3` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
@@ -1390,9 +1447,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-42` | [page-42-narrow-screens](bugs/clients/page-42-narrow-screens.md) |
 | `page-43` | [page-43-found-gone-unlabelled](bugs/clients/page-43-found-gone-unlabelled.md) |
 | `page-44` | [page-44-busy-actors-verdicts](bugs/clients/page-44-busy-actors-verdicts.md) |
-| `page-45` | [page-45-cleared-set](bugs/clients/page-45-cleared-set.md) |
+| `page-45` | [page-45-cleared-set](bugs/clients/page-45-cleared-set.md), [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `page-46` | [page-46-blank-screens-and-lost-place](bugs/clients/page-46-blank-screens-and-lost-place.md) |
 | `page-47` | [page-47-demo-ignores-tmpdir](bugs/clients/page-47-demo-ignores-tmpdir.md) |
+| `page-48` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
+| `page-51` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
+| `page-52` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
+| `page-53` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
+| `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
+| `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
+| `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
+| `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
 | `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |
@@ -1427,6 +1492,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `relay-5` | [relay-5-task-in-another-package](bugs/actors/relay-5-task-in-another-package.md) |
 | `relay-6` | [relay-6-promise-before-a-stash](bugs/actors/relay-6-promise-before-a-stash.md) |
 | `relay-7` | [relay-7-promise-of-a-busy-handler](bugs/actors/relay-7-promise-of-a-busy-handler.md) |
+| `reliable-delivery-hides-causes` | [reliable-delivery](decisions/reliable-delivery.md) |
+| `replicated-event-loses-its-cause` | [replicated-event-loses-its-past](bugs/actors/replicated-event-loses-its-past.md) |
+| `replicated-event-loses-its-past` | [replicated-event-loses-its-past](bugs/actors/replicated-event-loses-its-past.md) |
 | `rest-1` | [rest-1-slow-monitor-stays-out](bugs/overload/rest-1-slow-monitor-stays-out.md) |
 | `retry-1` | [retry-1-stashed-kafka-record](bugs/services/retry-1-stashed-kafka-record.md) |
 | `retry-2` | [retry-2-cache-miss-before-a-stash](bugs/futures/retry-2-cache-miss-before-a-stash.md) |
@@ -1439,6 +1507,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `review-3` | [review-3-state-fills-the-heap](bugs/overload/review-3-state-fills-the-heap.md) |
 | `review-4` | [review-4-many-silent-nodes](bugs/overload/review-4-many-silent-nodes.md) |
 | `review-5` | [review-5-scripts-lost-their-two-hours](bugs/tests/review-5-scripts-lost-their-two-hours.md) |
+| `rule-changes-the-application` | [rule-changes-the-application](bugs/rules/rule-changes-the-application.md) |
 | `rules-1` | [rules-1-simple-names](bugs/rules/rules-1-simple-names.md), [rules-1b-a-folder-too-large](bugs/rules/rules-1b-a-folder-too-large.md) |
 | `rules-2` | [rules-2-object-in-tests](bugs/rules/rules-2-object-in-tests.md) |
 | `rules-3` | [rules-3-value-in-an-option](bugs/rules/rules-3-value-in-an-option.md) |
@@ -1457,16 +1526,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-12400003313` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-12400003823` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-100000002512` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000007465` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000008579` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
-| `seed-100000008863` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000008863` | [rare-seeds](bugs/gaps/rare-seeds.md), [unrelated-rare](bugs/gaps/unrelated-rare.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140010059774` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010066681` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
+| `seed-150000000239` | [unrelated-rare](bugs/gaps/unrelated-rare.md) |
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010059722` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1477,6 +1548,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [missing-suspects](bugs/gaps/missing-suspects.md), [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-167015002547` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
+| `seed-167400004629` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-196100000184` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-5000000404528` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000501943` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
@@ -1522,6 +1594,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-held` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-held-hot` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
+| `slow-uplink-loses-records` | [times-bounded-from-both-sides](decisions/times-bounded-from-both-sides.md) |
 | `soak-1` | [soak-1-verifier-skips-a-twin](bugs/tests/soak-1-verifier-skips-a-twin.md) |
 | `soak-2` | [soak-2-replay-waits-for-a-dropped-slice](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md) |
 | `soak-3` | [soak-3-late-stop-left-out](bugs/order/soak-3-late-stop-left-out.md) |
@@ -1580,7 +1653,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `unmounted-volume` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md) |
 | `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
-| `unrelated-rare` | [rare-seeds](bugs/gaps/rare-seeds.md), [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `unrelated-rare` | [unrelated-rare](bugs/gaps/unrelated-rare.md) |
 | `unrelated-window` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `untidy-1` | [untidy-lives](bugs/order/untidy-lives.md) |
 | `untidy-2` | [untidy-lives](bugs/order/untidy-lives.md) |
@@ -1599,6 +1672,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `upkeep-11` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-12` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `user-3` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md) |
+| `user-7` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `vault-1` | [vault-1-spool-command-passes-over-a-note](bugs/recovery/vault-1-spool-command-passes-over-a-note.md) |
 | `vault-2` | [vault-2-unused-declaration-ends-a-mute](bugs/upgrades/vault-2-unused-declaration-ends-a-mute.md) |
 | `vault-3` | [vault-3-probe-locks-a-good-agent-out](bugs/security/vault-3-probe-locks-a-good-agent-out.md) |
@@ -1614,6 +1689,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `verdicts-9` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-10` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
 | `waits-add-up` | [three-checks-restored](decisions/three-checks-restored.md) |
+| `war-namesake` | [war-namesake](bugs/agent/war-namesake.md) |
 | `wary-1` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-2` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
@@ -1628,3 +1704,4 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `wire-5` | [wire-5-upload-read-ahead](bugs/services/wire-5-upload-read-ahead.md) |
 | `wire-6` | [wire-6-enum-namesake](bugs/rules/wire-6-enum-namesake.md) |
 | `wire-7` | [wire-7-body-that-fails](bugs/services/wire-7-body-that-fails.md) |
+| `work-pulling-hides-causes` | [reliable-delivery](decisions/reliable-delivery.md) |
