@@ -1,5 +1,9 @@
 package io.causeline.cli;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.causeline.report.Gap;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -13,6 +17,7 @@ import io.causeline.verifier.Outcome;
 import io.causeline.verifier.Verifier;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Holds what the monitors say of each copy of a recorded run to that run's ground truth. */
 final class CopiesVerifier {
@@ -20,7 +25,7 @@ final class CopiesVerifier {
    * @param gaps of the whole cluster, also those that touch no copy's time
    * @param strayReports those that no copy's outcome accounts for
    */
-  record Result(long reports, long strayReports, long gaps, List<Outcome> copies) {
+  record Result(long reports, long strayReports, long gaps, Map<String, Long> gapsByReason, List<Outcome> copies) {
     boolean passed() {
       return strayReports == 0 && copies.stream().allMatch(Outcome::passed);
     }
@@ -51,7 +56,8 @@ final class CopiesVerifier {
             .toList();
     long judged =
         outcomes.stream().mapToLong(it -> it.reported() + it.doubtful() + it.falseReports()).sum();
+    Map<String, Long> byReason = all.gaps().stream().collect(groupingBy(Gap::reason, counting()));
     int reports = all.reports().size();
-    return new Result(reports, Math.max(0, reports - judged), all.gaps().size(), outcomes);
+    return new Result(reports, Math.max(0, reports - judged), all.gaps().size(), byReason, outcomes);
   }
 }

@@ -14,9 +14,11 @@ import io.causeline.verifier.Sighting;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -37,6 +39,12 @@ final class CopyClaims {
   private final Map<String, String> names = new HashMap<>();
 
   private final Map<String, String> recordedIds = new ConcurrentHashMap<>();
+
+  /** A watcher keeps every version of a gap, and each repeats the keys of the one before. */
+  private final Map<Map<String, Object>, Optional<Map<String, Object>>> keys = new ConcurrentHashMap<>();
+
+  /** Most reports that a watcher saw are served unchanged. */
+  private final Map<Report, Report> reports = new ConcurrentHashMap<>();
 
   CopyClaims(Copy copy, int copies, List<String> recordedNames) {
     this.copy = copy;
@@ -76,15 +84,19 @@ final class CopyClaims {
   private List<Report> reports(List<Report> ofAll) {
     return ofAll.parallelStream()
         .filter(this::owns)
-        .map(it -> translated(it, Report.class))
+        .map(this::report)
         .toList();
+  }
+
+  private Report report(Report played) {
+    return reports.computeIfAbsent(played, it -> translated(it, Report.class));
   }
 
   /** The watcher's clock showed the tape's time, which is ahead of the log's by the shift. */
   private @Nullable Sighting sighting(Sighting seen) {
     long at = seen.at() - copy.shiftMicros();
     if (seen.report() != null) {
-      return owns(seen.report()) ? Sighting.of(at, translated(seen.report(), Report.class)) : null;
+      return owns(seen.report()) ? Sighting.of(at, report(seen.report())) : null;
     } else if (seen.gap() != null) {
       Gap gap = gap(seen.gap());
       return gap == null ? null : Sighting.of(at, gap);
@@ -101,13 +113,13 @@ final class CopyClaims {
     }
     // Late checking counts what it left in all copies together, and each gets its share of that.
     double share = 1.0 / copies;
+    List<Map<String, Object>> own = null;
     if (gap.keys() != null) {
-      List<Map<String, Object>> own = gap.keys().stream().filter(this::mayOwn).toList();
+      own = gap.keys().stream().flatMap(it -> keys.computeIfAbsent(it, this::key).stream()).toList();
       if (own.isEmpty()) {
         return null;
       }
       share = (double) own.size() / gap.keys().size();
-      gap = gap.withKeys(own);
     } else if (gap.nodes() != null) {
       share = (double) gap.nodes().stream().filter(names::containsKey).count() / gap.nodes().size();
     }
@@ -115,22 +127,29 @@ final class CopyClaims {
     for (var range : gap.checkedLate().entrySet()) {
       left.put(copy.recordedPartition(range.getKey()), (long) Math.ceil(share * range.getValue()));
     }
-    ObjectNode json = Json.MAPPER.valueToTree(gap.withCheckedLate(left));
+    ObjectNode json = Json.MAPPER.valueToTree(gap.withKeys(null).withCheckedLate(left));
     if (json.get("keyRanges") instanceof ArrayNode ranges) {
       ArrayNode turned = json.putArray("keyRanges");
       for (JsonNode range : ranges) {
         turned.add(copy.recordedPartition(range.asInt()));
       }
     }
-    return translated(json, Gap.class).withSuspects(reports(ofAll.suspects()));
+    return translated(json, Gap.class).withKeys(own).withSuspects(reports(ofAll.suspects()));
   }
 
-  private boolean mayOwn(Map<String, Object> key) {
-    return key.values().stream()
-        .allMatch(
-            value ->
-                !(value instanceof String text && UUID.matcher(text).matches())
-                    || copy.recordedId(text) != null);
+  /** Empty if it has an id of another copy. */
+  private Optional<Map<String, Object>> key(Map<String, Object> played) {
+    Map<String, Object> key = new LinkedHashMap<>(played);
+    for (var variable : key.entrySet()) {
+      if (variable.getValue() instanceof String text && UUID.matcher(text).matches()) {
+        String recorded = copy.recordedId(text);
+        if (recorded == null) {
+          return Optional.empty();
+        }
+        variable.setValue(recorded);
+      }
+    }
+    return Optional.of(key);
   }
 
   private <T> T translated(Object claim, Class<T> type) {

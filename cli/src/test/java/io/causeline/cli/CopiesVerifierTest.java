@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,9 +153,18 @@ class CopiesVerifierTest {
     Report missing = lastCopysReport();
     int range = Keys.partition(missing.rule(), List.of(shipment(missing)));
 
-    assertThat(total(checkWithout(missing, range), Outcome::missed)).isZero();
-    assertThat(total(checkWithout(missing, LAST.recordedPartition(range)), Outcome::missed))
+    assertThat(total(checkWithout(missing, List.of(range), null), Outcome::missed)).isZero();
+    assertThat(total(checkWithout(missing, List.of(LAST.recordedPartition(range)), null), Outcome::missed))
         .isOne();
+  }
+
+  @Test
+  void aGapExcusesAMissOnlyByTheKeyOfItsOwnCopy() {
+    Report missing = lastCopysReport();
+    String twin = new Copy(0, NODES).id(Objects.requireNonNull(LAST.recordedId(shipment(missing))));
+
+    assertThat(total(checkWithout(missing, null, shipment(missing)), Outcome::missed)).isZero();
+    assertThat(total(checkWithout(missing, null, twin), Outcome::missed)).isOne();
   }
 
   @Test
@@ -171,11 +181,12 @@ class CopiesVerifierTest {
     assertThat(result.copies().stream().mapToLong(Outcome::delayMaxMs).distinct()).hasSize(1);
   }
 
-  private static CopiesVerifier.Result checkWithout(Report missing, int range) {
+  private static CopiesVerifier.Result checkWithout(Report missing, @Nullable List<Integer> ranges, @Nullable String shipment) {
+    List<Map<String, Object>> keys = shipment == null ? null : List.of(Map.of("s", shipment));
     Instant from = Times.instant(VirtualRun.START_MICROS);
     var gap =
         new Gap(
-            "g", List.of(missing.rule()), from, null, "", null, null, List.of(range), List.of());
+            "g", List.of(missing.rule()), from, null, "", null, keys, ranges, List.of());
     List<Report> others = REPORTS.stream().filter(it -> !it.equals(missing)).toList();
     return verifier.check(new Claims(others, List.of(gap), claims(others).sightings(), false));
   }

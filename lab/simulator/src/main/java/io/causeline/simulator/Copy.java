@@ -65,9 +65,8 @@ public record Copy(int number, int nodes) {
   /** The UUID that stands for a recorded id. */
   public String id(String recorded) {
     long bits = scrambled(TextIds.number(recorded), true);
-    // The four bits that make way for the version go below the variant.
     long high = bits & ~VERSION_BITS | VERSION_4;
-    long low = Long.MIN_VALUE | (bits & VERSION_BITS) << 44 | World.mix(bits + number) >>> 8;
+    long low = lowHalf(bits);
     byte[] text = new UUID(high, low).toString().getBytes(StandardCharsets.US_ASCII);
     int wanted = partitionOf(recorded);
     for (long tail = low; ; tail++) {
@@ -88,8 +87,17 @@ public record Copy(int number, int nodes) {
     long bits =
         uuid.getMostSignificantBits() & ~VERSION_BITS
             | uuid.getLeastSignificantBits() >>> 44 & VERSION_BITS;
+    // This turns nearly all of other copies away, with no search for digits.
+    if ((uuid.getLeastSignificantBits() ^ lowHalf(bits)) >>> 4 * CHOSEN_DIGITS != 0) {
+      return null;
+    }
     String recorded = TextIds.of(scrambled(bits, false));
     return id(recorded).equals(id) ? recorded : null;
+  }
+
+  /** The four bits that make way for the version go below the variant. */
+  private long lowHalf(long bits) {
+    return Long.MIN_VALUE | (bits & VERSION_BITS) << 44 | World.mix(bits + number) >>> 8;
   }
 
   private static int partitionOf(String id) {

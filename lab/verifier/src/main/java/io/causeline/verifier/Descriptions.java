@@ -46,7 +46,11 @@ record Descriptions(Desk desk, long clusterAhead) {
     return desk.strands().hasUnloggedEvents()
         && (actor == null
             || desk.run().schema.kinds().stream()
-                .noneMatch(kind -> actor.startsWith(kind.name() + "/")));
+                .noneMatch(kind -> isOfKind(actor, kind.name())));
+  }
+
+  private static boolean isOfKind(String actor, String kind) {
+    return actor.startsWith(kind) && actor.startsWith("/", kind.length());
   }
 
   IntArrayList search(Event described) {
@@ -121,7 +125,7 @@ record Descriptions(Desk desk, long clusterAhead) {
     Run run = desk.run();
     var lives = new IntArrayList();
     run.forEachLinkedFrom(send, receive -> lives.add(run.life(receive)));
-    return run.schema.kinds().stream().noneMatch(kind -> actor.startsWith(kind.name() + "/"))
+    return run.schema.kinds().stream().noneMatch(kind -> isOfKind(actor, kind.name()))
         || lives.intStream().anyMatch(life -> life != Run.NONE && names(actor, life));
   }
 
@@ -130,7 +134,7 @@ record Descriptions(Desk desk, long clusterAhead) {
   }
 
   private boolean names(String actor, int life) {
-    return actor.startsWith(desk.run().actorKind(life).name() + "/")
+    return isOfKind(actor, desk.run().actorKind(life).name())
         && (idOf(actor).equals(desk.run().actorId(life)) || idOf(actor).equals(UNKNOWN_ID));
   }
 
