@@ -51,7 +51,7 @@ The host withheld 600 core-seconds during the run of `fast`, against 7 for the s
 
 In `slow` and `entrances` most gaps say that a rule takes more than its share of the work. With 85 and 67 questions in 1,000 messages, both ask several times what six JVMs' copies had in the engine alone: 15 and 21.
 
-The recording of `starved` had hops of 0.54 s at the median and 7.1 s for 1%. At 12 nodes and 16,000 messages a second, on crowded cores, two runs left 56 and 88% of the triggers under a gap, with nothing false, missed or late.
+The recording of `starved` had hops of 0.54 s at the median and 7.1 s for 1%. At 12 nodes and 16,000 messages a second, on crowded cores, two runs left 56 and 88% of the triggers under a gap, with nothing false or missed.
 
 ## What still flatters
 

@@ -25,7 +25,12 @@ final class CopiesVerifier {
    * @param gaps of the whole cluster, also those that touch no copy's time
    * @param strayReports those that no copy's outcome accounts for
    */
-  record Result(long reports, long strayReports, long gaps, Map<String, Long> gapsByReason, List<Outcome> copies) {
+  record Result(
+      long reports,
+      long strayReports,
+      long gaps,
+      Map<String, Long> gapsByReason,
+      List<Outcome> copies) {
     boolean passed() {
       return strayReports == 0 && copies.stream().allMatch(Outcome::passed);
     }
@@ -58,6 +63,7 @@ final class CopiesVerifier {
         outcomes.stream().mapToLong(it -> it.reported() + it.doubtful() + it.falseReports()).sum();
     Map<String, Long> byReason = all.gaps().stream().collect(groupingBy(Gap::reason, counting()));
     int reports = all.reports().size();
-    return new Result(reports, Math.max(0, reports - judged), all.gaps().size(), byReason, outcomes);
+    return new Result(
+        reports, Math.max(0, reports - judged), all.gaps().size(), byReason, outcomes);
   }
 }

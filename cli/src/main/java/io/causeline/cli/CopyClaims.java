@@ -41,7 +41,8 @@ final class CopyClaims {
   private final Map<String, String> recordedIds = new ConcurrentHashMap<>();
 
   /** A watcher keeps every version of a gap, and each repeats the keys of the one before. */
-  private final Map<Map<String, Object>, Optional<Map<String, Object>>> keys = new ConcurrentHashMap<>();
+  private final Map<Map<String, Object>, Optional<Map<String, Object>>> keys =
+      new ConcurrentHashMap<>();
 
   /** Most reports that a watcher saw are served unchanged. */
   private final Map<Report, Report> reports = new ConcurrentHashMap<>();
@@ -82,10 +83,7 @@ final class CopyClaims {
   }
 
   private List<Report> reports(List<Report> ofAll) {
-    return ofAll.parallelStream()
-        .filter(this::owns)
-        .map(this::report)
-        .toList();
+    return ofAll.parallelStream().filter(this::owns).map(this::report).toList();
   }
 
   private Report report(Report played) {
@@ -115,7 +113,8 @@ final class CopyClaims {
     double share = 1.0 / copies;
     List<Map<String, Object>> own = null;
     if (gap.keys() != null) {
-      own = gap.keys().stream().flatMap(it -> keys.computeIfAbsent(it, this::key).stream()).toList();
+      own =
+          gap.keys().stream().flatMap(it -> keys.computeIfAbsent(it, this::key).stream()).toList();
       if (own.isEmpty()) {
         return null;
       }

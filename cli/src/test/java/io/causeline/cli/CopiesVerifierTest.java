@@ -154,7 +154,10 @@ class CopiesVerifierTest {
     int range = Keys.partition(missing.rule(), List.of(shipment(missing)));
 
     assertThat(total(checkWithout(missing, List.of(range), null), Outcome::missed)).isZero();
-    assertThat(total(checkWithout(missing, List.of(LAST.recordedPartition(range)), null), Outcome::missed))
+    assertThat(
+            total(
+                checkWithout(missing, List.of(LAST.recordedPartition(range)), null),
+                Outcome::missed))
         .isOne();
   }
 
@@ -181,12 +184,11 @@ class CopiesVerifierTest {
     assertThat(result.copies().stream().mapToLong(Outcome::delayMaxMs).distinct()).hasSize(1);
   }
 
-  private static CopiesVerifier.Result checkWithout(Report missing, @Nullable List<Integer> ranges, @Nullable String shipment) {
+  private static CopiesVerifier.Result checkWithout(
+      Report missing, @Nullable List<Integer> ranges, @Nullable String shipment) {
     List<Map<String, Object>> keys = shipment == null ? null : List.of(Map.of("s", shipment));
     Instant from = Times.instant(VirtualRun.START_MICROS);
-    var gap =
-        new Gap(
-            "g", List.of(missing.rule()), from, null, "", null, keys, ranges, List.of());
+    var gap = new Gap("g", List.of(missing.rule()), from, null, "", null, keys, ranges, List.of());
     List<Report> others = REPORTS.stream().filter(it -> !it.equals(missing)).toList();
     return verifier.check(new Claims(others, List.of(gap), claims(others).sightings(), false));
   }

@@ -45,8 +45,7 @@ record Descriptions(Desk desk, long clusterAhead) {
     String actor = described.actor();
     return desk.strands().hasUnloggedEvents()
         && (actor == null
-            || desk.run().schema.kinds().stream()
-                .noneMatch(kind -> isOfKind(actor, kind.name())));
+            || desk.run().schema.kinds().stream().noneMatch(kind -> isOfKind(actor, kind.name())));
   }
 
   private static boolean isOfKind(String actor, String kind) {

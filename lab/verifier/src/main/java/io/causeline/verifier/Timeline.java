@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * The monitors' claims on the log's clock: which concern this run, and when each was first seen.
@@ -56,6 +58,7 @@ final class Timeline {
         .filter(span -> overlapsRun(span.from(), span.to()))
         .forEach(gaps::add);
     gapVersions.addAll(gaps);
+    endOpenVersions();
     // A loss always hides triggers whose keys nobody knows, so a list of keys is no sign of one.
     gapsByTime = new SpanTree(gaps.stream().filter(span -> span.gap().keys() == null).toList());
     Map<String, Instant> byNode = claims.checkedThrough();
@@ -69,6 +72,24 @@ final class Timeline {
                             - clusterAhead
                             + MARGIN_MICROS)
             .toArray();
+  }
+
+  /** A gap that was seen open says nothing of the triggers after it was seen closed. */
+  private void endOpenVersions() {
+    Map<String, NavigableSet<Long>> seenClosed = new HashMap<>();
+    for (Span version : gapVersions) {
+      if (version.to() != Window.NEVER) {
+        seenClosed.computeIfAbsent(version.gap().id(), id -> new TreeSet<>()).add(version.seenAt());
+      }
+    }
+    gapVersions.replaceAll(
+        version -> {
+          NavigableSet<Long> times = seenClosed.get(version.gap().id());
+          Long closed = times == null ? null : times.higher(version.seenAt());
+          return version.to() != Window.NEVER || closed == null
+              ? version
+              : new Span(version.gap(), version.from(), closed, version.seenAt());
+        });
   }
 
   /** Whether the monitors never got as far as this event, or never heard from its node. */

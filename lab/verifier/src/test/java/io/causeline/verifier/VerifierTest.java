@@ -300,6 +300,25 @@ class VerifierTest {
   }
 
   @Test
+  void aGapThatWasSeenClosedBeforeATriggerExcusesNoLateReport() throws RuleException {
+    assertFails(checkLateReportWithAGapSeenClosedAt(START - SECOND), Outcome::late, 1);
+    assertThat(checkLateReportWithAGapSeenClosedAt(START + SECOND).late()).isZero();
+  }
+
+  private Outcome checkLateReportWithAGapSeenClosedAt(long time) throws RuleException {
+    Report report = report("a", 1);
+    Instant from = Times.instant(START - 5 * SECOND);
+    var open =
+        new Gap("g", List.of(report.rule()), from, null, "test", null, null, null, List.of());
+    List<Sighting> sightings =
+        List.of(
+            Sighting.of(START - 4 * SECOND, open),
+            Sighting.of(time, open.endingAt(from.plusSeconds(2))),
+            Sighting.of(START + 12 * SECOND, report));
+    return check(new Claims(List.of(report), List.of(), sightings, false));
+  }
+
+  @Test
   void refusesAFieldThatTheLogLacks() {
     var nothing = new Claims(List.of(), List.of(), List.of(), false);
     assertThatThrownBy(
