@@ -124,6 +124,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Sockets: rounds, or a waking for each frame](decisions/reading-in-rounds.md)
 - [Reading a field without running the application](decisions/reading-values.md)
 - [Whether real agents' traffic gains as the simulator's does](decisions/real-agents-traffic.md)
+- [Real traffic at the reference load's size](decisions/real-load.md)
 - [The recorder's clock](decisions/recorder-clock.md)
 - [The recorder: one ring for all threads](decisions/recorder-ring.md)
 - [The recorder's spool and its monitor](decisions/recorder-spool.md)
@@ -846,9 +847,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K23: tests were left out of CI](bugs/tests/K23-tests-left-out.md)
 - [The audit's `flood` could give no verdict](bugs/tests/audit-flood-never-ended.md)
 - [Checks that agreed with a wrong engine](bugs/tests/checks-that-agreed.md)
+- [Checks of 0.8.0 that allow more than their reason needs (open)](bugs/tests/checks-that-allow-more-than-their-reason.md)
 - [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
 - [CI did not run Error Prone on most modules](bugs/tests/ci-skipped-error-prone.md)
 - [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
+- [`verify` let one early gap excuse every later delay](bugs/tests/open-gap-excuses-all-delays.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
 - [The verifier was widened twice with no test of its own](bugs/tests/verifier-widened-with-no-test.md)
@@ -1042,7 +1045,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chore-6` | [chore-6-witness-waits-through-an-outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [clients-2-repeated-late-check](bugs/alerts/clients-2-repeated-late-check.md) |
-| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md) |
+| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md) |
 | `clients-4` | [clients-4-reports-that-never-paged](bugs/alerts/clients-4-reports-that-never-paged.md) |
 | `clients-5` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
 | `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
@@ -1243,7 +1246,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `kept-11` | [kept-11-renamed-folder](bugs/membership/kept-11-renamed-folder.md) |
 | `killed-number` | [killed-containers](decisions/killed-containers.md) |
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
-| `killed-send` | [killed-containers](decisions/killed-containers.md) |
+| `killed-send` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [killed-containers](decisions/killed-containers.md) |
 | `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
 | `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
