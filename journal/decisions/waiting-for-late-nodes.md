@@ -41,3 +41,17 @@ A wait of 15 s put the first 6.5 s after the death behind that time, and that is
 
 A slice's owner could see the node as silent before a key's owner did. That one then stated the first hole as a gap of its own, of 0.1 s, and the silence was filed under it.
 A slice with holes now names the roster that sealed it, and no partition takes it before it has that roster.
+
+## Measured
+
+One run each, on a machine that was crowded with other work.
+
+| Load | 0.7.0 | Now |
+|---|---|---|
+| `bench/surge/late-nodes`, 1,000 nodes, 200,000 messages a second: reported in time | Not run at this rate | 99.2% |
+| The same: triggers under a gap (the target is under 1%) | | 1.38% |
+| `lab/check node-killed --rate 5000 --bug-rate 0.04`: reported in time | 92.8% | 92.9% |
+| The same: suspects | 28 | 28 |
+| The same: triggers under a gap, and never checked | 5.9%, 5.9% | 10.0%, 6.3% |
+
+A wait of 15 s was not measured again.
