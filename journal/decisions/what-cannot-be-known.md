@@ -1,6 +1,6 @@
 # What cannot be known
 
-Eight known issues had no fix. Each is now an [assumption](../../docs/promises.md#assumptions), because there are two runs that give every agent and every monitor the same input, and that need different verdicts.
+These known issues had no fix. Each is now an [assumption](../../docs/promises.md#assumptions), because there are two runs that give every agent and every monitor the same input, and that need different verdicts.
 A gap for both would be sound. The last column says what it would cost.
 
 | Id | One run | The other | A gap for both would cover |
@@ -8,6 +8,7 @@ A gap for both would be sound. The last column says what it would cost.
 | K6b, order | Thread A sends `Ack` and writes a row. Thread B polls for that row, and then sends `Release`. The rule holds | B sleeps for as long, and reads no row. It is a race. Both threads make the same calls of all that is hooked | Every race whose earlier event is also earlier on the clock, which is the bug that the product exists to find |
 | noted-8 | A program with no agent copies a record from one topic to another, where it is read | That program makes the same record from a timer, at the same moment | Every verdict after any request from outside |
 | K6b, `history` | A shipment's first event is its `Booked`, as the rule says, and no `Ack` ever came | An `Ack` came before the `Booked`, a month before the agent was attached | Every missing event of a flow that may be older than the records |
+| A misspelling that is another class's name | The rule is `never dead letter Terminated`, and means Pekko's class. It holds | Its author meant the application's `Terminate`, which does become a dead letter. The file and every JVM are the same | Every rule on a message of the framework that never comes. A slip from one of the application's own names to another is no different, so in the end every `never` that holds |
 | skew-1-two | The leader's clock is slewed fast | The only other clock is slewed slow | Every window, as soon as any clock is corrected |
 | thaw-2-most | Three monitors of five stand still for 10 ms each second, with their clocks | Those three are right, and chrony moves the other two ahead by 10 ms each second. It may slew by 8 ms between two heartbeats, and a heartbeat's delay hides the rest | Every long window while any one monitor is slewed. `FrozenMonitorsTest` has both runs, and the second is rightly decided today |
 | skew-3-length | The machines are off for 10 minutes, and their clocks are set back by 70 | They are off for 1 minute, and set back by 61 | Every window that spans a power loss |

@@ -18,7 +18,8 @@ A rule whose `when` is misspelt has no trigger to doubt, so the leader keeps a g
 |---|---|
 | Take names for known until a node says that it lacks one | After a restart of the monitors, the seconds before that word is repeated would give false reports. Unknown is the safe default |
 | Announce an unreadable event in each slice, as for events that are never recorded | That doubt is dated, and stays for as long as a window reaches back. A class that is deployed later had no event before, so the doubt must end for the past too. It is therefore a mark on the slot, and in no checkpoint |
-| Count only the application's classes, as `gate --strict` does | `never dead letter Terminated` is right, and would have a gap for ever. The price: a misspelling that is the name of one of Pekko's classes passes |
+| Count only the application's classes, as `gate --strict` does | `never dead letter Terminated` is right, and would have a gap for ever. The price: a misspelling that is the name of one of Pekko's classes passes. [That cannot be known](../../decisions/what-cannot-be-known.md) |
+| Count only those of the framework's classes that are messages | Any object can be sent, so this would be a list of exceptions. A slip to `Failure` or `Ack` would still pass |
 | Count a kind only once an actor has had it | `must be preceded by Payment sends Ack` would be a suspect just when no payment ever started. So a class of that name counts, and so does a shard region's entity type |
 | Have each agent send all its class names | Tens of thousands, for one case: a class that was never sent, of a service that ended before the rule came. That case stays a gap until the service runs again |
 
