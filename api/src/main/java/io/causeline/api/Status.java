@@ -109,6 +109,8 @@ public record Status(
    * @param watermark the time through which its records have come
    * @param problem what its agent cannot do, such as a hook that does not fire
    * @param origin its container, its machine's boot and a time, if its agent was told the first
+   * @param service what its agent says that it is
+   * @param version likewise
    */
   public record Node(
       int id,
@@ -118,5 +120,7 @@ public record Status(
       @Nullable String intake,
       @Nullable Instant watermark,
       @Nullable String problem,
-      @Nullable String origin) {}
+      @Nullable String origin,
+      @Nullable String service,
+      @Nullable String version) {}
 }

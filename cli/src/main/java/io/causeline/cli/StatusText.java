@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A cluster's status as a person reads it in a terminal. */
 final class StatusText {
@@ -133,6 +134,7 @@ final class StatusText {
         byState.entrySet().stream()
             .map(state -> state.getValue() + " " + state.getKey())
             .collect(Collectors.joining(", ", "\nNodes: ", "")));
+    deploys(nodes);
     List<Status.Node> listed =
         nodes.stream()
             .filter(
@@ -141,12 +143,34 @@ final class StatusText {
                         || it.state().equals("silent")
                         || it.problem() != null)
             .toList();
-    Table table = new Table("node", "state", "since", "monitor", "");
-    listed.forEach(
-        it -> table.row(it.name(), it.state(), ago(it.since()), it.intake(), it.problem()));
+    boolean named = listed.stream().anyMatch(it -> !deployOf(it).isEmpty());
+    Table table = new Table("node", "state", "since", "monitor", named ? "service" : "", "");
+    for (Status.Node it : listed) {
+      table.row(it.name(), it.state(), ago(it.since()), it.intake(), deployOf(it), it.problem());
+    }
     if (!listed.isEmpty()) {
       lines.add(table.toString());
     }
+  }
+
+  /** A fleet's nodes are too many to list, but its versions are few. */
+  private void deploys(List<Status.Node> nodes) {
+    Map<String, Long> live =
+        nodes.stream()
+            .filter(it -> it.state().equals("live") && !deployOf(it).isEmpty())
+            .collect(
+                Collectors.groupingBy(StatusText::deployOf, TreeMap::new, Collectors.counting()));
+    if (nodes.size() > NODES_LISTED_MOST && !live.isEmpty()) {
+      Table table = new Table("service", "live nodes");
+      live.forEach(table::row);
+      lines.add(table.toString());
+    }
+  }
+
+  private static String deployOf(Status.Node node) {
+    return Stream.of(node.service(), node.version())
+        .filter(Objects::nonNull)
+        .collect(Collectors.joining(" "));
   }
 
   private void rules() {

@@ -52,7 +52,7 @@ class GateIT {
   @Test
   void passesWhenEveryRuleWasTriggeredAndHeld() throws Exception {
     assertThat(gate(HOLDS + "rule lost { never dead letter Ship }").succeeded())
-        .contains("PASSED")
+        .contains("PASSED", "tills 2.4.1")
         .doesNotContain("Warning");
   }
 
@@ -232,6 +232,7 @@ class GateIT {
         Files.writeString(dir.resolve("shop.rules"), rules),
         "--",
         Home.java(),
+        "-Dotel.resource.attributes=service.name=tills,service.version=2.4.1",
         "-cp",
         "target/causeline/demo/causeline-dispatch.jar",
         Files.writeString(dir.resolve("Shop.java"), APPLICATION));

@@ -74,7 +74,8 @@ class KubernetesStartsTest {
 
   private void join(int second) {
     String origin = new Origin("uid-1/app", "boot-1", at(second)).text();
-    nodes.add(new Status.Node(1, "shop", "exited", at(second), null, null, null, origin));
+    nodes.add(
+        new Status.Node(1, "shop", "exited", at(second), null, null, null, origin, null, null));
   }
 
   private List<Instant> due(int second) {

@@ -180,7 +180,8 @@ class WitnessTest {
 
   private List<Status.Node> listed(String state) {
     String origin = ORIGIN.with(stored).text();
-    return List.of(new Status.Node(1, "web-0", state, Instant.EPOCH, null, null, null, origin));
+    return List.of(
+        new Status.Node(1, "web-0", state, Instant.EPOCH, null, null, null, origin, null, null));
   }
 
   private void notePod(String uid, String status) {

@@ -38,6 +38,17 @@ class ReportContentTest {
   }
 
   @Test
+  void eachEventHasItsNodesServiceAndVersion() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.east.deployAs("docks", "2.4.1");
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+
+    assertThat(onlyReport(scene).events())
+        .isNotEmpty()
+        .allMatch(it -> "docks".equals(it.service()) && "2.4.1".equals(it.version()));
+  }
+
+  @Test
   void aReportKeepsItsRulesText() throws RuleException {
     Scene scene = new Scene("show shipment\n" + PAID);
     scene.east.start("Dock", 1).wakes().sends(new Release(7));

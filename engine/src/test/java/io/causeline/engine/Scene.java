@@ -379,6 +379,10 @@ final class Scene {
       state = new NodeState(id, name, now, Status.LIVE, 0);
     }
 
+    void deployAs(String service, String version) {
+      state = state.deployedAs(service, version);
+    }
+
     /** The test writes its records, in place of its recorder. Call it before the first round. */
     BatchWriter recordsByHand() {
       byHand = new BatchWriter(state.id());

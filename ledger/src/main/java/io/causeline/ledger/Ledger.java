@@ -4,6 +4,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerNews;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Map;
@@ -84,11 +85,11 @@ public interface Ledger extends Changes, AutoCloseable {
    * @param origin likewise
    */
   CompletableFuture<NodeState> registerNode(
-      String run, String name, long keyPrint, long begunAt, @Nullable String origin);
+      String run, String name, long keyPrint, long begunAt, @Nullable String origin, Deploy deploy);
 
   default CompletableFuture<NodeState> registerNode(
       String run, String name, long keyPrint, long begunAt) {
-    return registerNode(run, name, keyPrint, begunAt, null);
+    return registerNode(run, name, keyPrint, begunAt, null, Deploy.UNKNOWN);
   }
 
   /**

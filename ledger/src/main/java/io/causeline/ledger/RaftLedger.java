@@ -28,6 +28,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerNews;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -223,8 +224,16 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   @Override
   public CompletableFuture<NodeState> registerNode(
-      String run, String name, long keyPrint, long begunAt, @Nullable String origin) {
-    return write(new Command.RegisterNode(run, name, keyPrint, begunAt, origin), WRITE_MILLIS)
+      String run,
+      String name,
+      long keyPrint,
+      long begunAt,
+      @Nullable String origin,
+      Deploy deploy) {
+    return write(
+            new Command.RegisterNode(
+                run, name, keyPrint, begunAt, origin, deploy.service(), deploy.version()),
+            WRITE_MILLIS)
         .thenApply(
             id ->
                 unconfirmed().roster().stream().filter(n -> n.id() == id).findAny().orElseThrow());

@@ -17,6 +17,7 @@ import io.causeline.report.PeerNews;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Digest;
 import io.causeline.wire.Origin;
 import java.nio.file.Path;
@@ -101,7 +102,7 @@ class LedgerTest {
 
   @Test
   void peersAreKnownThroughARestartUntilAnOperatorSaysThatTheyHaveStopped() throws Exception {
-    NodeState node = ledger.registerNode("run", "dock", 0, 0, null).get();
+    NodeState node = ledger.registerNode("run", "dock", 0, 0).get();
     long at = node.joinedAt();
     var second = new PeerNews.Change("b", PeerNews.Kind.MET, at);
     ledger.notePeers(new PeerNews(node.id(), at, "a", List.of(second))).get();
@@ -139,7 +140,7 @@ class LedgerTest {
 
   @Test
   void anEndThatAWitnessHasSeenIsKeptInTheNodesOrigin() throws Exception {
-    int id = ledger.registerNode("run", "dock", 0, 0, "pod/app boot 5").get().id();
+    int id = ledger.registerNode("run", "dock", 0, 0, "pod/app boot 5", Deploy.UNKNOWN).get().id();
     ledger.noteEnd(id, Origin.SeenEnd.CONTAINER).get();
     ledger.setNodeStatus(id, NodeState.Status.SILENT, 9).get();
 

@@ -282,7 +282,9 @@ final class StatusPage {
               intakes.get(node.id()),
               heard == 0 ? null : Times.instant(heard),
               problems.get(node.id()),
-              node.origin()));
+              node.origin(),
+              node.service(),
+              node.version()));
     }
     return nodes;
   }

@@ -14,6 +14,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.DatedPlan;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
@@ -321,7 +322,8 @@ class RestoreTest extends WithMonitors {
   private void bring(AgentMessage.Welcome node, AgentMessage... messages) throws IOException {
     try (Socket finder = connect(addresses.get(0).agentPort(), Access.AGENT)) {
       var hello =
-          new AgentMessage.Hello("app", 1, node.cluster(), node.node(), 0, 0, 0, 0, 0, "", 0, true);
+          new AgentMessage.Hello(
+              "app", 1, node.cluster(), node.node(), 0, 0, 0, 0, 0, "", 0, true, Deploy.UNKNOWN);
       assertThat(ask(finder, AgentMessages.encode(hello))).isInstanceOf(AgentMessage.Welcome.class);
       for (AgentMessage message : messages) {
         finder.getOutputStream().write(AgentMessages.encode(message));
@@ -369,7 +371,8 @@ class RestoreTest extends WithMonitors {
               0,
               "",
               present.appliedAt() - earlier,
-              false);
+              false,
+              Deploy.UNKNOWN);
       assertThat(ask(port, Access.AGENT, AgentMessages.encode(hello)))
           .isInstanceOf(earlier == 0 ? AgentMessage.Welcome.class : AgentMessage.Refused.class);
     }

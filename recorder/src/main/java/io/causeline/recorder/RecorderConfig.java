@@ -4,6 +4,7 @@ import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.shipper.link.MonitorList;
 import io.causeline.recorder.shipper.spool.Spool;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
@@ -37,7 +38,8 @@ public record RecorderConfig(
     int ringRecords,
     int spoolBytes,
     long clockSkewMicros,
-    @Nullable String container) {
+    @Nullable String container,
+    Deploy deploy) {
 
   /** Time to give up two monitors that do not answer, and hand the last records to a third. */
   public static final Duration EXIT_WAIT = Duration.ofSeconds(4);
@@ -56,7 +58,9 @@ public record RecorderConfig(
           "exit-wait",
           "link-hosts",
           "methods",
-          "container");
+          "container",
+          "service",
+          "version");
 
   public RecorderConfig {
     monitors = List.copyOf(monitors);
@@ -79,7 +83,8 @@ public record RecorderConfig(
   /** With buffers that suit this JVM's heap. */
   public static RecorderConfig of(String name, List<String> monitors) {
     int share = Runtime.getRuntime().maxMemory() >= ROOMY_HEAP_BYTES ? 4 : 1;
-    return new RecorderConfig(name, monitors, null, null, null, share << 15, share << 23, 0, null);
+    return new RecorderConfig(
+        name, monitors, null, null, null, share << 15, share << 23, 0, null, Deploy.UNKNOWN);
   }
 
   /**
@@ -111,7 +116,8 @@ public record RecorderConfig(
             defaults.ringRecords,
             megabytes == null ? defaults.spoolBytes : Integer.parseInt(megabytes) << 20,
             0,
-            given.get("container"))
+            given.get("container"),
+            DeploySettings.of(given, System.getProperties(), System.getenv()))
         .withCredentials(path(given.get("credentials")));
   }
 
@@ -177,7 +183,8 @@ public record RecorderConfig(
         ringRecords,
         spoolBytes,
         clockSkewMicros,
-        container);
+        container,
+        deploy);
   }
 
   /** With these monitors as well as its own. */
@@ -195,7 +202,8 @@ public record RecorderConfig(
         ringRecords,
         spoolBytes,
         clockSkewMicros,
-        container);
+        container,
+        deploy);
   }
 
   /** Also takes the folder's hash key, unless one is set. */
@@ -211,7 +219,8 @@ public record RecorderConfig(
         ringRecords,
         spoolBytes,
         clockSkewMicros,
-        container);
+        container,
+        deploy);
   }
 
   public RecorderConfig withFiles(@Nullable Path key, Path spool) {
@@ -224,7 +233,22 @@ public record RecorderConfig(
         ringRecords,
         spoolBytes,
         clockSkewMicros,
-        container);
+        container,
+        deploy);
+  }
+
+  public RecorderConfig withDeploy(Deploy what) {
+    return new RecorderConfig(
+        name,
+        monitors,
+        credentials,
+        hashKey,
+        spoolFolder,
+        ringRecords,
+        spoolBytes,
+        clockSkewMicros,
+        container,
+        what);
   }
 
   public RecorderConfig withClockSkew(long micros) {
@@ -237,7 +261,8 @@ public record RecorderConfig(
         ringRecords,
         spoolBytes,
         micros,
-        container);
+        container,
+        deploy);
   }
 
   /** The machine's monotonic clock, with the skew. */

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     message, or failed so, at other times
  * @param standing for a match, how it stands to the trigger
  * @param trace for a root, or another send of no actor, the span that its thread was in
+ * @param service that of its node, if the agent was told
+ * @param version likewise
  */
 public record Event(
     String id,
@@ -44,7 +46,9 @@ public record Event(
     @Nullable String source,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> usualSources,
     @Nullable Standing standing,
-    @Nullable Trace trace) {
+    @Nullable Trace trace,
+    @Nullable String service,
+    @Nullable String version) {
   public Event {
     to = to == null ? List.of() : to;
     usualSources = usualSources == null ? List.of() : usualSources;
@@ -81,6 +85,8 @@ public record Event(
         null,
         List.of(),
         null,
+        null,
+        null,
         null);
   }
 
@@ -105,6 +111,15 @@ public record Event(
   }
 
   public Event within(Trace span) {
+    return placed(span, service, version);
+  }
+
+  public Event deployedAs(@Nullable String itsService, @Nullable String itsVersion) {
+    return placed(trace, itsService, itsVersion);
+  }
+
+  private Event placed(
+      @Nullable Trace span, @Nullable String itsService, @Nullable String itsVersion) {
     return new Event(
         id,
         kind,
@@ -123,7 +138,9 @@ public record Event(
         source,
         usualSources,
         standing,
-        span);
+        span,
+        itsService,
+        itsVersion);
   }
 
   private Event marked(
@@ -151,7 +168,9 @@ public record Event(
         line,
         usualLines,
         how,
-        trace);
+        trace,
+        service,
+        version);
   }
 
   /** The event's actor, or what stands in for one. */

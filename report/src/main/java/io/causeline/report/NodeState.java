@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param origin where its agent says that it runs, for a witness.
  * @param lateSince the watermark of a live node that has long sent no later one, and is still
  *     waited for; else 0. It stays if the node is declared gone meanwhile
+ * @param service what its agent says that it is
+ * @param version likewise
  */
 public record NodeState(
     int id,
@@ -24,7 +26,9 @@ public record NodeState(
     long since,
     long begunAt,
     @Nullable String origin,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lateSince) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lateSince,
+    @Nullable String service,
+    @Nullable String version) {
 
   public NodeState(
       int id,
@@ -34,7 +38,7 @@ public record NodeState(
       long since,
       long begunAt,
       @Nullable String origin) {
-    this(id, name, joinedAt, status, since, begunAt, origin, 0);
+    this(id, name, joinedAt, status, since, begunAt, origin, 0, null, null);
   }
 
   public NodeState(int id, String name, long joinedAt, Status status, long since, long begunAt) {
@@ -58,11 +62,18 @@ public record NodeState(
   }
 
   public NodeState withOrigin(String text) {
-    return new NodeState(id, name, joinedAt, status, since, begunAt, text, lateSince);
+    return new NodeState(
+        id, name, joinedAt, status, since, begunAt, text, lateSince, service, version);
   }
 
   public NodeState withLateSince(long watermark) {
-    return new NodeState(id, name, joinedAt, status, since, begunAt, origin, watermark);
+    return new NodeState(
+        id, name, joinedAt, status, since, begunAt, origin, watermark, service, version);
+  }
+
+  public NodeState deployedAs(@Nullable String itsService, @Nullable String itsVersion) {
+    return new NodeState(
+        id, name, joinedAt, status, since, begunAt, origin, lateSince, itsService, itsVersion);
   }
 
   @JsonIgnore

@@ -11,6 +11,7 @@ import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
+import io.causeline.report.NodeState;
 import io.causeline.report.Standing;
 import io.causeline.report.Times;
 import io.causeline.report.Trace;
@@ -545,6 +546,8 @@ public final class ChainBuilder {
             name,
             fields,
             Times.instant(record.clock));
+    NodeState node = graph.roster.get(record.node());
+    event = node == null ? event : event.deployedAs(node.service(), node.version());
     Trace trace = record.id == message.id ? traceOf(record.type, values) : null;
     event = trace == null ? event : event.within(trace);
     // A receive's shape stands in for a send that has no record, and has no lines.

@@ -88,11 +88,23 @@ public sealed interface Command {
   /** It follows its gap, which a {@link Submit} states. */
   record Suspect(String gap, PackedReport report) implements Command {}
 
-  record RegisterNode(String run, String name, long keyPrint, long begunAt, @Nullable String origin)
+  record RegisterNode(
+      String run,
+      String name,
+      long keyPrint,
+      long begunAt,
+      @Nullable String origin,
+      @Nullable String service,
+      @Nullable String version)
       implements Command {
     public RegisterNode {
       requireNonNull(run);
       requireNonNull(name);
+    }
+
+    public RegisterNode(
+        String run, String name, long keyPrint, long begunAt, @Nullable String origin) {
+      this(run, name, keyPrint, begunAt, origin, null, null);
     }
   }
 

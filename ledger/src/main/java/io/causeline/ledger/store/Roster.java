@@ -44,7 +44,8 @@ public final class Roster {
     int id = ++head.lastNode;
     NodeState state =
         new NodeState(
-            id, node.name(), head.time, Status.LIVE, head.time, node.begunAt(), node.origin());
+                id, node.name(), head.time, Status.LIVE, head.time, node.begunAt(), node.origin())
+            .deployedAs(node.service(), node.version());
     store(new StoredNode(node.run(), state, node.keyPrint()), head, writing);
     return id;
   }
@@ -77,7 +78,9 @@ public final class Roster {
               since,
               old.begunAt(),
               old.origin(),
-              lateSince);
+              lateSince,
+              old.service(),
+              old.version());
       store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
       follower.changed(old, next, writing);
     }

@@ -57,7 +57,8 @@ class StoredFormatTest {
         "format-7.zip",
         "format-8.zip",
         "format-9.zip",
-        "format-10.zip"
+        "format-10.zip",
+        "format-11.zip"
       })
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
@@ -120,7 +121,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-11")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-12")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -139,16 +140,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 11"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 12"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-12"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-13"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 12, from release 9.9");
+          .hasMessageContaining("has stored format 13, from release 9.9");
     }
   }
 

@@ -16,6 +16,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.PeerNews;
 import io.causeline.report.Report;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Sighting;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -287,7 +288,12 @@ final class SimLedger implements AutoCloseable {
 
     @Override
     public CompletableFuture<NodeState> registerNode(
-        String run, String name, long keyPrint, long begunAt, @Nullable String origin) {
+        String run,
+        String name,
+        long keyPrint,
+        long begunAt,
+        @Nullable String origin,
+        Deploy deploy) {
       return write(time -> store.registerNode(run, name, keyPrint, begunAt, time))
           .thenApply(done -> stored.node(stored.nodeByRun().getOrDefault(run, 0)));
     }

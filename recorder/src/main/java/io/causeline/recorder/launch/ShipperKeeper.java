@@ -195,7 +195,8 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
               config.ringRecords(),
               config.spoolBytes(),
               wantedSince,
-              members)
+              members,
+              config.deploy())
           .write(started.getOutputStream());
       LoadedClasses loaded = recordWriter.loadedClasses;
       Sender.daemon(() -> sightings.feed(started, closed, loaded::tick), "causeline-catalog")

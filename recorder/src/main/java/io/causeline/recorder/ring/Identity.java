@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.wire.Deploy;
 import io.causeline.wire.protocol.AgentMessage;
 import java.security.SecureRandom;
 
@@ -27,7 +28,8 @@ public record Identity(String name, long token, long cluster, int node, long key
       long earlierToken,
       String origin,
       long planAppliedAt,
-      boolean bringsRemains) {
+      boolean bringsRemains,
+      Deploy deploy) {
     return new AgentMessage.Hello(
         name,
         token,
@@ -40,6 +42,7 @@ public record Identity(String name, long token, long cluster, int node, long key
         earlierToken,
         origin,
         planAppliedAt,
-        bringsRemains);
+        bringsRemains,
+        deploy);
   }
 }

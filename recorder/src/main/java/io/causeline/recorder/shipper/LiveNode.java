@@ -28,6 +28,7 @@ import io.causeline.recorder.shipper.spool.UnheardNote;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.DatedPlan;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.AgentMessage;
@@ -469,6 +470,11 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     return container == null || identity.node() != 0 || Boot.ID.isEmpty()
         ? ""
         : new Origin(container, Boot.ID, startedAt).text();
+  }
+
+  @Override
+  public Deploy deploy() {
+    return config.deploy();
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.shipper.recovery.RingFolders;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Release;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -69,7 +70,8 @@ public final class Shipper {
       int ringRecords,
       int spoolBytes,
       long wantedSince,
-      String members) {
+      String members,
+      Deploy deploy) {
     public void write(OutputStream to) throws IOException {
       DataOutputStream out = new DataOutputStream(to);
       out.writeUTF(Release.NAME);
@@ -79,6 +81,7 @@ public final class Shipper {
       out.writeInt(spoolBytes);
       out.writeLong(wantedSince);
       out.writeUTF(members);
+      deploy.write(out);
       out.flush();
     }
 
@@ -88,12 +91,19 @@ public final class Shipper {
         throw new IOException("the agent's jar is now " + Release.NAME + ", and was " + release);
       }
       return new Setup(
-          in.readUTF(), in.readUTF(), in.readInt(), in.readInt(), in.readLong(), in.readUTF());
+          in.readUTF(),
+          in.readUTF(),
+          in.readInt(),
+          in.readInt(),
+          in.readLong(),
+          in.readUTF(),
+          Deploy.read(in));
     }
 
     RecorderConfig config() {
       return RecorderConfig.parse("name=" + name + "," + options)
           .withSizes(ringRecords, spoolBytes)
+          .withDeploy(deploy)
           .withMembers(List.of(members.split(" ", -1)));
     }
   }

@@ -1,5 +1,6 @@
 package io.causeline.wire.protocol;
 
+import io.causeline.wire.Deploy;
 import java.util.List;
 
 /**
@@ -28,6 +29,7 @@ public sealed interface AgentMessage {
    * @param origin the text of a new node's {@link io.causeline.wire.Origin}, or empty
    * @param planAppliedAt as in its latest {@link io.causeline.wire.DatedPlan}; 0 if it is not known
    * @param bringsRemains whether the node is dead, and the caller has batches that it left
+   * @param deploy what a new node is
    */
   record Hello(
       String name,
@@ -41,7 +43,8 @@ public sealed interface AgentMessage {
       long earlierToken,
       String origin,
       long planAppliedAt,
-      boolean bringsRemains)
+      boolean bringsRemains,
+      Deploy deploy)
       implements AgentMessage {
     public Hello(
         String name,
@@ -65,7 +68,8 @@ public sealed interface AgentMessage {
           earlierToken,
           "",
           0,
-          false);
+          false,
+          Deploy.UNKNOWN);
     }
 
     /** For how long a new node's events may have gone unrecorded. */

@@ -1,5 +1,6 @@
 package io.causeline.wire.protocol;
 
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Release;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -23,7 +24,7 @@ public final class AgentMessages {
    * Monitors take agents of this version only. Raise it also when a release corrects what agents
    * record: an older agent cannot declare what it does not know that it misses.
    */
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   public static final int LENGTH_BYTES = 4;
   public static final int MAX_BODY_BYTES = 4 << 20;
@@ -148,6 +149,7 @@ public final class AgentMessages {
       out.writeUTF(hello.origin());
       out.writeLong(hello.planAppliedAt());
       out.writeBoolean(hello.bringsRemains());
+      hello.deploy().write(out);
     } else if (message instanceof AgentMessage.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
@@ -245,7 +247,8 @@ public final class AgentMessages {
         in.readLong(),
         in.readUTF(),
         in.readLong(),
-        in.readBoolean());
+        in.readBoolean(),
+        Deploy.read(in));
   }
 
   private static AgentMessage.Reason readReason(DataInputStream in) throws IOException {

@@ -7,6 +7,7 @@ import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.spool.Batches;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import io.causeline.wire.protocol.AgentMessage;
@@ -51,6 +52,10 @@ public final class Uplink {
     /** As {@link AgentMessage.Hello} has it. */
     default String origin() {
       return "";
+    }
+
+    default Deploy deploy() {
+      return Deploy.UNKNOWN;
     }
 
     default boolean bringsRemains() {
@@ -237,7 +242,8 @@ public final class Uplink {
         source.earlierToken(),
         source.origin(),
         source.planAppliedAt(),
-        source.bringsRemains() && !mayHaveEnded);
+        source.bringsRemains() && !mayHaveEnded,
+        source.deploy());
   }
 
   private void handle(MonitorCall from, AgentMessage message, long now) throws IOException {

@@ -11,6 +11,7 @@ import io.causeline.recorder.shipper.LiveNode;
 import io.causeline.recorder.shipper.link.Dialer;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.recorder.shipper.spool.UnheardNote;
+import io.causeline.wire.Deploy;
 
 /** Makes nodes with no application, which join and exit at once. */
 final class StandIn {
@@ -62,7 +63,8 @@ final class StandIn {
             Ring.RECORDS_MIN,
             Spool.BYTES_MIN,
             own.clockSkewMicros(),
-            /* container= */ null);
+            /* container= */ null,
+            Deploy.UNKNOWN);
     var node = new LiveNode(config, segment, new Ended(segment), since, RingFolders.NONE, dialer);
     node.waitToBeHeard();
     node.beginClosing(System.nanoTime() + ATTEMPT_MAX);

@@ -20,6 +20,7 @@ import io.causeline.recorder.shipper.spool.SpoolFolder;
 import io.causeline.recorder.shipper.spool.UnheardNote;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Deploy;
 import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
@@ -428,7 +429,7 @@ class DeadNodeSearchTest {
     Files.delete(jvm.ring);
     Files.delete(jvm.spool);
     var frames = new ByteArrayOutputStream();
-    frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "", 0, false)));
+    frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "", 0, false, Deploy.UNKNOWN)));
     frames.write(AgentMessages.encode(new AgentMessage.Batch(jvm.batches.get(0))));
     Path file = jvm.spool.resolveSibling(UncheckedSpool.placeOf(jvm.node).name());
     Files.write(file, frames.toByteArray());
