@@ -37,11 +37,12 @@ final class KnownParameters {
           List.of("after", "lineage", "kinds", "limit", "waitMs", "chains");
       case "gaps" -> List.of("after", "lineage", "limit", "key", "keys", "chains");
       case "gaps/{id}", "suspects/{id}" -> List.of("chains");
-      case "reports/{id}" -> List.of("format");
+      case "reports/{id}" -> List.of("format", "outline");
+      case "suspects/{id}/chain" -> List.of("outline");
       case "trace" ->
           List.of(
               "key", "field", "actor", "since", "from", "to", "why", "after", "limit", "page",
-              "job");
+              "job", "outline");
       case "sets" -> List.of("cleared");
       case "sets/{set}" -> List.of("version", "restartOthers");
       case "rules", "rules/clear", "sets/{set}/clear", "sets/{set}/revert" ->

@@ -12,6 +12,8 @@ import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.causeline.report.Story;
+import io.causeline.report.outline.Outline;
 import io.causeline.wire.Sighting;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -19,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The paths that change nothing. */
@@ -71,9 +74,7 @@ final class ReadRoutes {
     routes.get("/api/v1/pages", http -> http.json(pages.probes()));
     routes.get(PageFailover.PROBE, pages::answerProbe);
     // A story takes turns of its own, and holds none while it waits for the other monitors.
-    routes.get(
-        StoryParameters.PATH,
-        http -> http.json(backend.story(StoryParameters.read(http), Query.text(http, "job"))));
+    routes.get(StoryParameters.PATH, this::story);
     routes.get("/api/v1/retention", this::retention);
     routes.get("/api/v1/coverage", this::coverage);
     // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
@@ -137,8 +138,22 @@ final class ReadRoutes {
 
   private void suspectAlone(Context http) {
     String id = http.pathParam("id");
+    Report suspect =
+        archive().suspect(id).orElseThrow(() -> Refusal.notFound("no suspect has the id " + id));
+    outlined(http, suspect, () -> Outline.of(suspect));
+  }
+
+  private void story(Context http) {
+    Story story = backend.story(StoryParameters.read(http), Query.text(http, "job"));
+    outlined(http, story, () -> Outline.of(story));
+  }
+
+  /** Only on request, so that a report is otherwise the same by every path. */
+  private static void outlined(Context http, Object chain, Supplier<Outline> outline) {
     http.json(
-        archive().suspect(id).orElseThrow(() -> Refusal.notFound("no suspect has the id " + id)));
+        Query.flag(http, "outline", false)
+            ? Json.MAPPER.<ObjectNode>valueToTree(chain).putPOJO("outline", outline.get())
+            : chain);
   }
 
   private void report(Context http) {
@@ -146,7 +161,11 @@ final class ReadRoutes {
     String id = http.pathParam("id");
     Report report =
         archive().report(id).orElseThrow(() -> Refusal.notFound("no report has the id " + id));
-    http.contentType(format.mediaType()).result(format.of(report).getBytes(StandardCharsets.UTF_8));
+    if (format == Export.JSON) {
+      outlined(http, report, () -> Outline.of(report));
+    } else {
+      http.contentType(format.mediaType()).result(bytes(format.of(report)));
+    }
   }
 
   private static Export format(Context http) {

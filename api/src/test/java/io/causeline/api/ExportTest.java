@@ -9,7 +9,6 @@ import io.causeline.api.export.ChainLayout;
 import io.causeline.api.export.Export;
 import io.causeline.report.Event;
 import io.causeline.report.Json;
-import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.TracesData;
@@ -21,8 +20,6 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ExportTest {
@@ -104,75 +101,5 @@ class ExportTest {
     String id = "123456789012345678901234567890";
 
     assertThat(ChainLayout.values(Map.of("id", new BigDecimal(id)))).isEqualTo("id: " + id);
-  }
-
-  @Test
-  void whatAThreadWaitedForLongBeforeIsFolded() {
-    assertThat(rowsAfterStartUp(5, "e5")).containsExactly(6, 1);
-    assertThat(rowsAfterStartUp(0, "e5")).as("with no pause").hasSize(7);
-    assertThat(rowsAfterStartUp(5, "e2")).as("with another way on").hasSize(7);
-  }
-
-  /** Five events lead to a thread's wait, e5. After a pause, the thread sends e6. */
-  private static List<Integer> rowsAfterStartUp(int pauseSeconds, String alsoLeadsOn) {
-    List<Event> events =
-        IntStream.range(0, 7)
-            .mapToObj(
-                at ->
-                    new Event(
-                        "e" + at,
-                        at == 5 ? Event.Kind.RECEIVE : Event.Kind.SEND,
-                        "n",
-                        at < 5 ? "Site/1" : null,
-                        null,
-                        at < 5 ? null : "main",
-                        null,
-                        false,
-                        "M" + at,
-                        Map.of(),
-                        Samples.START.plusSeconds(at < 6 ? 0 : pauseSeconds)))
-            .toList();
-    List<Link> links =
-        Stream.concat(
-                IntStream.range(0, 6)
-                    .mapToObj(at -> new Link("e" + at, "e" + (at + 1), Link.Kind.SAME_ACTOR)),
-                Stream.of(new Link(alsoLeadsOn, "e6", Link.Kind.SAME_ACTOR)))
-            .distinct()
-            .toList();
-    return new ChainLayout(
-            Samples.report(1, "paid", "D-1").withChain(true, List.of(), events, links))
-        .folded().stream().map(row -> row.events().size()).toList();
-  }
-
-  @Test
-  void theMiddleOfALoopIsFoldedButNeverAnEventOfTheVerdict() {
-    Report plain = Samples.report(1, "paid", "D-1");
-    List<Event> ticks =
-        IntStream.range(0, 1000)
-            .mapToObj(
-                at ->
-                    new Event(
-                        "t" + at,
-                        Event.Kind.RECEIVE,
-                        "n",
-                        "Clock/1",
-                        null,
-                        null,
-                        1L,
-                        false,
-                        at % 2 == 0 ? "Tick" : "(timer)",
-                        Map.of(),
-                        Samples.START.minusSeconds(1000 - at)))
-            .toList();
-    List<Event> events = Stream.concat(ticks.stream(), plain.events().stream()).toList();
-
-    ChainLayout chain =
-        new ChainLayout(plain.withChain(true, List.of("ack", "t500"), events, plain.links()));
-
-    assertThat(chain.folded())
-        .extracting(row -> row.events().size())
-        .containsExactly(1, 1, 498, 1, 497, 1, 1, 1, 1, 1, 1);
-    assertThat(chain.findings()).containsExactly("It was concurrent.");
-    assertThat(chain.part(plain.events().get(2))).contains("fork");
   }
 }

@@ -5,12 +5,11 @@ import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
 import io.causeline.report.Incident;
-import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Trace;
 import io.causeline.report.Triage;
+import io.causeline.report.outline.Outline;
 import io.causeline.wire.Keys;
-import io.causeline.wire.TypeNames;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -39,12 +38,18 @@ final class ReportText {
   }
 
   static String of(String label, Report report) {
+    return of(label, report, false);
+  }
+
+  /** If {@code full}, no event is folded. */
+  static String of(String label, Report report, boolean full) {
     ReportText page = new ReportText(label + " " + report.rule() + ": " + report.summary());
     page.fact("id", report.id());
     page.fact("clause " + report.clause(), report.clauseText().replaceAll("\\s*\\n\\s*", " "));
     page.fact("missing", report.missing());
-    ChainLayout chain = new ChainLayout(report);
-    chain.findings().stream().limit(LISTED_MOST).forEach(finding -> page.fact("why", finding));
+    Outline outline = full ? Outline.whole(report) : Outline.of(report);
+    OutlineText chain = new OutlineText(outline, report.events(), report.links());
+    outline.why().stream().limit(LISTED_MOST).forEach(finding -> page.fact("why", finding));
     page.fact(
         "beware",
         report.neverMatched() && report.matches().isEmpty()
@@ -60,13 +65,14 @@ final class ReportText {
     report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption, report)));
     page.fact("triage", report.triage() == null ? null : inWords(report.triage()));
     page.fact("chain", report.complete() ? null : "incomplete: its earliest causes are not known");
+    page.fact("folded", chain.foldedCount());
     return page.text + "\n" + events(chain) + "\n";
   }
 
   /** The same, followed by the rule as it was written when the report was made. */
-  static String withRule(Report report) {
+  static String withRule(Report report, boolean full) {
     String rule = report.ruleText();
-    return of(report) + (rule == null ? "" : "\n" + rule.strip() + "\n");
+    return of("VIOLATION", report, full) + (rule == null ? "" : "\n" + rule.strip() + "\n");
   }
 
   private static String inWords(Triage triage) {
@@ -196,55 +202,26 @@ final class ReportText {
     }
   }
 
-  private static Table events(ChainLayout chain) {
+  private static Table events(OutlineText chain) {
     Table table = new Table("#", "after", "ms", "node", "actor", "step", "event");
-    Map<String, Integer> numbers = new HashMap<>();
     Instant start = null;
-    for (ChainLayout.Row row : chain.folded()) {
-      row.events().forEach(event -> numbers.put(event.id(), numbers.size() + 1));
-      if (row.isFolded()) {
-        table.row("...", "", "", "", "", "", "(" + row.text() + ")");
+    for (Outline.Row row : chain.outline.rows()) {
+      Event event = chain.eventOf(row);
+      if (event == null) {
+        table.row("...", "", "", "", "", "", chain.what(row));
         continue;
       }
-      Event event = row.first();
       start = start == null ? event.time() : start;
       double millis = ChronoUnit.MICROS.between(start, event.time()) / 1e3;
       table.row(
-          numbers.size(),
-          linksInto(event, chain, numbers),
+          chain.number(event.id()),
+          chain.after(event),
           String.format(Locale.ROOT, "%+.1f", millis),
           event.node(),
           event.who(),
           event.step(),
-          ChainLayout.what(event) + notes(chain, event));
+          chain.what(row));
     }
     return table;
-  }
-
-  static String linksInto(Event event, ChainLayout chain, Map<String, Integer> numbers) {
-    return chain.linksInto(event).stream()
-        .map(link -> numbers.get(link.from()) + sign(link))
-        .collect(Collectors.joining(" "));
-  }
-
-  private static String sign(Link link) {
-    return switch (link.kind()) {
-      case MESSAGE -> ">";
-      case SAME_ACTOR -> "";
-      case FOUND_GONE -> "x";
-    };
-  }
-
-  static String notes(ChainLayout chain, Event event) {
-    String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
-    String place = ChainLayout.lines(event);
-    if (place.isEmpty() && actorClass != null) {
-      place = TypeNames.simpleName(actorClass);
-    }
-    return (event.continuation() ? " in a callback" : "")
-        + (place.isEmpty() ? "" : "  [" + place + "]")
-        + (event.causesCutShort() ? "  (earlier causes not shown)" : "")
-        + (event.waitsLeftOut() ? "  (its waits for other work are not shown)" : "")
-        + chain.part(event).map(part -> "  <== " + part).orElse("");
   }
 }

@@ -44,6 +44,9 @@ final class ReportsCommand implements Callable<Integer> {
   @Option(names = "--groups", description = "Count the reports that look like one bug.")
   boolean groups;
 
+  @Option(names = "--full", description = "Print every event, with none folded.")
+  boolean full;
+
   @Option(names = "--json", description = "Print one JSON object a line.")
   boolean json;
 
@@ -117,7 +120,10 @@ final class ReportsCommand implements Callable<Integer> {
 
   private void print(Report report) {
     if (format == null) {
-      Out.paragraph(id == null ? ReportText.of(report) : ReportText.withRule(report));
+      Out.paragraph(
+          id == null
+              ? ReportText.of("VIOLATION", report, full)
+              : ReportText.withRule(report, full));
     } else if (format == Export.MERMAID) {
       Out.lines(format.of(report));
     } else {

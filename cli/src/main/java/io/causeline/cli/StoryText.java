@@ -3,6 +3,7 @@ package io.causeline.cli;
 import io.causeline.api.export.ChainLayout;
 import io.causeline.report.Event;
 import io.causeline.report.Story;
+import io.causeline.report.outline.Outline;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -11,10 +12,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,13 +22,12 @@ import java.util.stream.Stream;
 final class StoryText {
   private StoryText() {}
 
-  static String of(Story story, String subject) {
+  static String of(Story story, String subject, boolean full) {
     List<String> parts = new ArrayList<>(List.of(Text.safe(headline(story, subject))));
-    ChainLayout chain = new ChainLayout(story.events(), story.links());
-    Map<String, Integer> numbers = new HashMap<>();
-    chain.events().forEach(event -> numbers.put(event.id(), numbers.size() + 1));
+    Outline outline = full ? Outline.whole(story) : Outline.of(story);
+    OutlineText chain = new OutlineText(outline, story.events(), story.links());
     if (!story.events().isEmpty()) {
-      parts.add(events(story, chain, numbers).toString());
+      parts.add(events(story, chain).toString());
     } else if (!story.losses().isEmpty()) {
       parts.add(lines(story.losses().stream().map(StoryText::loss)));
     }
@@ -37,9 +35,12 @@ final class StoryText {
       parts.add(
           story.verdicts().isEmpty()
               ? "None of its events is a trigger of a rule as it is now."
-              : verdicts(story, numbers).toString());
+              : verdicts(story, chain).toString());
     }
     List<String> notes = new ArrayList<>(story.notes());
+    if (chain.foldedCount() != null) {
+      notes.add("Folded: " + chain.foldedCount() + ".");
+    }
     if (story.next() != null) {
       notes.add("For older events, add: --page " + story.next());
     }
@@ -64,26 +65,31 @@ final class StoryText {
                 : "Records reach back to " + second(kept) + ".");
   }
 
-  private static Table events(Story story, ChainLayout chain, Map<String, Integer> numbers) {
+  private static Table events(Story story, OutlineText chain) {
     Table table = new Table("#", "after", "time (UTC)", "id", "node", "actor", "step", "event");
     Deque<Story.Loss> losses = new ArrayDeque<>(story.losses());
     Runnable addLoss =
         () ->
             table.row(
                 "!", "", time(losses.element().from()), "", "", "", "", loss(losses.remove()));
-    for (Event event : chain.events()) {
+    for (Outline.Row row : chain.outline.rows()) {
+      Event event = chain.eventOf(row);
+      if (event == null) {
+        table.row("...", "", "", "", "", "", "", chain.what(row));
+        continue;
+      }
       while (!losses.isEmpty() && losses.element().from().isBefore(event.time())) {
         addLoss.run();
       }
       table.row(
-          numbers.get(event.id()),
-          ReportText.linksInto(event, chain, numbers),
+          chain.number(event.id()),
+          chain.after(event),
           time(event.time()),
           event.id(),
           event.node(),
           event.who(),
           event.step(),
-          ChainLayout.what(event) + ReportText.notes(chain, event) + mark(event, story));
+          chain.what(row) + mark(event, story));
     }
     while (!losses.isEmpty()) {
       addLoss.run();
@@ -115,7 +121,7 @@ final class StoryText {
             loss.reason());
   }
 
-  private static Table verdicts(Story story, Map<String, Integer> numbers) {
+  private static Table verdicts(Story story, OutlineText chain) {
     Table table = new Table("trigger", "rule", "clause", "verdict", "see");
     for (Story.Verdict verdict : story.verdicts()) {
       String command =
@@ -125,7 +131,7 @@ final class StoryText {
             default -> "gaps";
           };
       table.row(
-          numbers.get(verdict.trigger()),
+          chain.number(verdict.trigger()),
           verdict.rule(),
           verdict.clause(),
           verdict.outcome().word()

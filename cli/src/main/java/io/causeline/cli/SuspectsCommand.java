@@ -38,6 +38,9 @@ final class SuspectsCommand implements Callable<Integer> {
   @Option(names = "--groups", description = "Count the suspects that look like one bug.")
   boolean groups;
 
+  @Option(names = "--full", description = "Print every event, with none folded.")
+  boolean full;
+
   @Option(names = "--json", description = "Print one JSON object a line.")
   boolean json;
 
@@ -113,7 +116,7 @@ final class SuspectsCommand implements Callable<Integer> {
     if (json) {
       Out.json(suspect);
     } else {
-      Out.paragraph(ReportText.of("SUSPECT", suspect));
+      Out.paragraph(ReportText.of("SUSPECT", suspect, full));
     }
   }
 

@@ -81,6 +81,9 @@ final class TraceCommand implements Callable<Integer> {
       description = "Send only the hash of the key or id, made with the agents' hash key.")
   @Nullable Path hashKey;
 
+  @Option(names = "--full", description = "Print every event, with none folded.")
+  boolean full;
+
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
 
@@ -109,7 +112,7 @@ final class TraceCommand implements Callable<Integer> {
     if (json) {
       Out.json(story);
     } else {
-      Out.lines(StoryText.of(story, subject));
+      Out.lines(StoryText.of(story, subject, full));
     }
   }
 

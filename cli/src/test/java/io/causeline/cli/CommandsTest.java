@@ -208,7 +208,7 @@ class CommandsTest {
             true,
             "rule as-it-was {}");
 
-    assertThat(ReportText.withRule(report))
+    assertThat(ReportText.withRule(report, false))
         .contains("history statement", "no outside order", "has ever matched", "rule as-it-was");
     assertThat(ReportText.of(report))
         .doesNotContain("\u001b", "\u009b", "\u202e", "[2J\n")

@@ -2,6 +2,7 @@ package io.causeline.api.export;
 
 import io.causeline.report.Event;
 import io.causeline.report.Report;
+import io.causeline.report.outline.Outline;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,17 +22,22 @@ final class Mermaid {
   static String of(Report report) {
     Mermaid diagram = new Mermaid(new ChainLayout(report));
     List<Event> events = diagram.chain.events();
-    for (ChainLayout.Row row : diagram.chain.folded()) {
-      if (row.isFolded()) {
-        diagram.note(row.first(), row.text());
-      } else {
-        diagram.draw(row.first());
+    for (Outline.Row row : diagram.chain.outline().rows()) {
+      if (row.event() == null) {
+        diagram.note(diagram.chain.get(row.folded().get(0)), String.valueOf(row.text()));
+        continue;
       }
+      diagram.draw(diagram.chain.get(row.event()));
+      // The arrow of a send is drawn with its receive.
+      row.folded().stream()
+          .map(diagram.chain::get)
+          .filter(it -> diagram.chain.sendOf(it).map(Event::id).equals(Optional.of(row.event())))
+          .forEach(diagram::draw);
     }
     for (Event event : events) {
       if (event.id().equals(report.trigger())) {
         diagram.note(event, "BROKEN " + report.rule() + " - " + report.clauseText());
-        diagram.chain.findings().forEach(finding -> diagram.note(event, finding));
+        diagram.chain.outline().why().forEach(finding -> diagram.note(event, finding));
       }
     }
     StringBuilder text = new StringBuilder("sequenceDiagram\n");

@@ -2,6 +2,7 @@ package io.causeline.verifier;
 
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.outline.Outline;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Rule;
 import io.causeline.verifier.Inquiry.Breach;
@@ -91,7 +92,12 @@ final class ReportAudit {
 
   /** What is wrong with the chain, as a chain of the violation that was claimed. */
   List<Fault> chainFaults() {
-    return chainFaults(placement, chosen);
+    List<Fault> faults = chainFaults(placement, chosen);
+    if (faults.isEmpty()) {
+      OutlineAudit.faults(report, Outline.of(report))
+          .forEach(fault -> faults.add(new Fault(Failure.FALSE_LINK, fault)));
+    }
+    return faults;
   }
 
   private List<Fault> chainFaults(Placement placed, @Nullable Reading reading) {

@@ -2,6 +2,7 @@ package io.causeline.verifier;
 
 import io.causeline.report.Report;
 import io.causeline.report.Story;
+import io.causeline.report.outline.Outline;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,7 @@ public final class StoryAudit {
     descriptions = new Descriptions(desk, 0);
   }
 
-  /** One line for each link or event of the story that is not in the log. */
+  /** One line for each link or event of the story that is not in the log, or each wrong fold. */
   public List<String> falsehoods(Story story) {
     String focus = Objects.requireNonNullElse(story.focus(), "");
     var chain =
@@ -37,8 +38,9 @@ public final class StoryAudit {
     // A story is true if any placement fits. The usual one guesses among a strand's equal waits
     // that it shows a trigger's causes, but a story has effects too.
     List<String> found = new Placement(chain, descriptions).finish().falsehoods;
-    return found.isEmpty()
-        ? found
-        : new Placement(chain, descriptions).withReceivesByTime().finish().falsehoods;
+    if (!found.isEmpty()) {
+      found = new Placement(chain, descriptions).withReceivesByTime().finish().falsehoods;
+    }
+    return found.isEmpty() ? OutlineAudit.faults(story, Outline.of(story)) : found;
   }
 }

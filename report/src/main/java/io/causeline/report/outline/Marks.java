@@ -1,0 +1,86 @@
+package io.causeline.report.outline;
+
+import static io.causeline.report.outline.ChainGraph.NONE;
+
+import io.causeline.report.BuiltIns;
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.report.Standing;
+import io.causeline.report.Story;
+import io.causeline.report.outline.Outline.Part;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The events of a chain that no fold may hide, and what is said of them. */
+final class Marks {
+  /** Those that are always shown. */
+  final BitSet kept = new BitSet();
+
+  /** Those that the verdict is about: the ones with a part, and where their causes part. */
+  final BitSet ofVerdict = new BitSet();
+
+  final List<String> why = new ArrayList<>();
+
+  private final ChainGraph chain;
+  private final Map<Integer, Set<Part>> parts = new HashMap<>();
+  private final Map<Integer, String> notes = new HashMap<>();
+
+  Marks(ChainGraph chain, Report report) {
+    this.chain = chain;
+    mark(report.trigger(), Part.TRIGGER);
+    if (report.missing() != null && report.matches().isEmpty()) {
+      why.add("No event that fits the clause was seen.");
+    }
+    for (String match : report.matches()) {
+      mark(match, Part.MATCH);
+      Standing standing = chain.placeOf(match) == NONE ? null : chain.get(match).standing();
+      if (standing != null) {
+        why.add(standing.text());
+        mark(standing.fork(), Part.FORK);
+        mark(standing.leaves(), Part.LEAVES);
+        set(ofVerdict, standing.parting());
+      }
+    }
+  }
+
+  Marks(ChainGraph chain, Story story) {
+    this.chain = chain;
+    set(kept, story.focus());
+    story.verdicts().forEach(verdict -> set(kept, verdict.trigger()));
+    for (String match : story.matches()) {
+      if (chain.placeOf(match) != NONE && !BuiltIns.isNameless(chain.get(match))) {
+        set(kept, match);
+      }
+    }
+  }
+
+  private void mark(@Nullable String id, Part part) {
+    if (chain.placeOf(id) != NONE) {
+      parts.computeIfAbsent(chain.placeOf(id), none -> EnumSet.noneOf(Part.class)).add(part);
+    }
+    set(kept, id);
+    set(ofVerdict, id);
+  }
+
+  private void set(BitSet events, @Nullable String id) {
+    if (chain.placeOf(id) != NONE) {
+      events.set(chain.placeOf(id));
+    }
+  }
+
+  Outline.Row rowOf(int place, List<String> folded) {
+    Event event = chain.get(place);
+    return new Outline.Row(
+        event.id(),
+        List.copyOf(parts.getOrDefault(place, Set.of())),
+        notes.get(place),
+        null,
+        folded);
+  }
+}
