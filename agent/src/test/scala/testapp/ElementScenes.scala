@@ -39,6 +39,11 @@ final class ElementScenes(shared: Shared) {
         if (notes.contains(note)) Claims.mayCause(note, after) else Claims.notKnownToCause(note, after)
       }
     }
+    for ((name, sink) <- gathering; (way, stages) <- beforeEnd) play(s"element-$name-$way")(ends(stages, sink, Elements))
+    for ((name, sink) <- concluding; (way, stages) <- beforeEnd) play(s"element-$name-$way")(ends(stages, sink, 5))
+    play("element-endOfMany")(endOfMany())
+    play("element-endOfOwnStage")(endOfOwnStage())
+    play("element-endsEarly")(endsEarly())
     play("element-fixed")(fixedSources())
     play("element-completeFuture")(completeFutures())
     play("element-replies")(replies())
@@ -84,6 +89,14 @@ final class ElementScenes(shared: Shared) {
     "lastIsPending" -> flow.take(5).groupedWeightedWithin(5, patience)(_ => 2L).map(_.flatten),
     "batch" -> flow.batch(4, identity)(_ ++ _),
     "conflate" -> flow.conflate(_ ++ _),
+    "scan" -> flow.scan(Seq.empty[Note])(_ ++ _).drop(1),
+    "scanAsync" -> flow.scanAsync(Seq.empty[Note])((all, it) => if (number(it) % 2 == 0) later(all ++ it) else Future.successful(all ++ it)).drop(1),
+    "sliding" -> flow.sliding(3).map(_.flatten),
+    "slidingWithGaps" -> flow.sliding(2, 3).map(_.flatten),
+    "prefix" -> flow.prefixAndTail(3).map(_._1.flatten),
+    "tail" -> flow.prefixAndTail(3).flatMapConcat(_._2),
+    "fold" -> flow.fold(Seq.empty[Note])(_ ++ _),
+    "foldByKey" -> flow.groupBy(4, number(_) % 4, allowClosedSubstreamRecreation = false).take(2).reduce(_ ++ _).mergeSubstreams.filter(_.size == 2),
     "groupBy" -> flow.groupBy(4, number(_) % 4).map(identity).mergeSubstreams,
     "groupByAsync" -> flow.groupBy(4, number(_) % 4).mapAsync(1)(later).async.mergeSubstreams,
     "splitWhen" -> flow.splitWhen(number(_) % 3 == 0).concatSubstreams,
@@ -125,7 +138,7 @@ final class ElementScenes(shared: Shared) {
   }
 
   private def stateful: Seq[(String, Stages)] = Seq(
-    "scan" -> flow.scan(Seq.empty[Note])(_.takeRight(1) ++ _).drop(1),
+    "supervisedScan" -> flow.scan(Seq.empty[Note])(_.takeRight(1) ++ _).drop(1).withAttributes(resuming),
     "statefulMapConcat" -> flow.statefulMapConcat { () =>
       var before = Seq.empty[Note]
       notes => { val both = before ++ notes; before = notes; Seq(both) }
@@ -133,7 +146,71 @@ final class ElementScenes(shared: Shared) {
 
   private def unknown: Seq[(String, Stages)] = Seq(
     "ownStage" -> flow.via(new OneBehind),
-    "supervisedGroup" -> flow.grouped(2).map(_.flatten).withAttributes(ActorAttributes.supervisionStrategy(Supervision.resumingDecider)))
+    "supervisedGroup" -> flow.grouped(2).map(_.flatten).withAttributes(resuming))
+
+  private def resuming = ActorAttributes.supervisionStrategy(Supervision.resumingDecider)
+
+  private type Result = Sink[Notes, Future[Any]]
+
+  private def gathering: Seq[(String, Result)] = Seq(
+    "sinkFold" -> Sink.fold(0)((count, _: Notes) => count + 1),
+    "sinkFoldAsync" -> Sink.foldAsync(0)((count, it: Notes) => if (count % 2 == 0) later(it).map(_ => count + 1) else Future.successful(count + 1)),
+    "sinkReduce" -> Sink.reduce[Notes](_ ++ _),
+    "sinkSeq" -> Sink.seq[Notes])
+
+  private def concluding: Seq[(String, Result)] = Seq(
+    "sinkIgnore" -> Sink.ignore,
+    "sinkLast" -> Sink.lastOption[Notes],
+    "sinkHead" -> flow.filter(_ => false).toMat(Sink.headOption)(Keep.right),
+    "termination" -> flow.watchTermination()(Keep.right).to(Sink.ignore))
+
+  private def beforeEnd: Seq[(String, Stages)] = Seq(
+    "buffered" -> flow.buffer(3, OverflowStrategy.backpressure).mapAsync(3)(later).grouped(2).map(_.flatten),
+    "dropped" -> flow.mapAsyncUnordered(3)(later).grouped(2).map(_.flatten).drop(1).mapConcat(it => Seq.fill(it.size - 1)(it)),
+    "async" -> flow.async.map(identity).async,
+    "split" -> flow.groupBy(4, number(_) % 4).reduce(_ ++ _).mergeSubstreams.flatMapConcat(it => Source(List(it))))
+
+  /** Returns the notes that offered elements, the one that ended the stream, and the result's. */
+  private def ended(stages: Stages, sink: Result, count: Int): (Notes, Note, Note) = {
+    val heard = new LinkedBlockingQueue[Note]
+    val (queue, result) = Source.queue[Notes](count, OverflowStrategy.fail).via(stages).toMat(sink)(Keep.both).run()
+    withNoPast(result.foreach(_ => heard.add(mark())) -> ())
+    val notes = Seq.fill(count)(caused(go => queue.offer(Seq(go))))
+    val end = caused(_ => queue.complete())
+    (notes, end, take(heard))
+  }
+
+  private def ends(stages: Stages, sink: Result, count: Int): Unit = {
+    val unrelated = caused(_ => ())
+    val (notes, end, after) = ended(stages, sink, count)
+    (notes :+ end).foreach(Claims.causes(_, after))
+    Claims.doesNotCause(unrelated, after)
+  }
+
+  /** A stream that may be endless keeps only a few of its elements' causes. */
+  private def endOfMany(): Unit = {
+    val (notes, end, after) = ended(flow, Sink.ignore, 40)
+    Seq(notes.head, notes.last, end).foreach(Claims.causes(_, after))
+    Claims.mayCause(notes(30), after)
+  }
+
+  private def endOfOwnStage(): Unit = {
+    val (notes, _, after) = ended(flow.via(new OneBehind).filter(_ => false), Sink.seq[Notes], 3)
+    notes.foreach(Claims.mayCause(_, after))
+  }
+
+  /** The elements that wait behind the last one that is taken cause nothing, and nor does the end. */
+  private def endsEarly(): Unit = {
+    val (gate, heard) = (Promise[Unit](), new LinkedBlockingQueue[Note])
+    val stream = Source.queue[Notes](9, OverflowStrategy.fail).mapAsync(1)(it => gate.future.map(_ => it))
+    val (queue, result) = stream.take(2).toMat(Sink.seq)(Keep.both).run()
+    withNoPast(result.foreach(_ => heard.add(mark())) -> ())
+    val notes = Seq.fill(4)(caused(go => queue.offer(Seq(go)))) :+ caused(_ => queue.complete())
+    withNoPast(gate.success(()))
+    val after = take(heard)
+    notes.take(2).foreach(Claims.causes(_, after))
+    notes.drop(2).foreach(Claims.doesNotCause(_, after))
+  }
 
   /** Gives out each element when the next one comes. */
   private final class OneBehind extends GraphStage[FlowShape[Notes, Notes]] {

@@ -32,6 +32,8 @@ final class HttpScenes(shared: Shared) {
     case "pending"  => onSuccess(ask())(release)
     case "body"     => entity(as[String])(_ => onSuccess(ask())(release))
     case "upload"   => entity(as[String])(_ => release(mark()))
+    case "strict"   => toStrictEntity(patience)(release(mark()))
+    case "folded"   => extractDataBytes(body => onSuccess(body.runFold(0)(_ + _.size))(_ => release(mark())))
     case "streamed" =>
       val before = mark()
       val rows = Source.single(ByteString("row")).map { row => pairs.add(before -> mark()); row }
@@ -99,6 +101,9 @@ final class HttpScenes(shared: Shared) {
     val (uploaded, _) = get(server, "upload", body = "x" * 2000000)
     Claims.notBefore(second, uploaded)
     Claims.notBefore(fifth, uploaded)
+    for (way <- Seq("upload", "strict", "folded"); size <- Seq(10, 2000000)) {
+      Claims.doesNotCause(fifth, get(server, way, body = "x" * size)._1)
+    }
     val (ofRoute, ofBody) = get(server, "streamed")
     Claims.before(ofRoute, ofBody)
     val (ofWhole, _) = get(server, "plain")

@@ -10,8 +10,11 @@ import java.util.Arrays;
 public final class ElementCauses {
   public static final ElementCauses UNKNOWN = new ElementCauses(new long[0], false);
 
-  /** Those of an element that is about to be read from a crossing. */
+  /** Those of an empty group, or of an element that is about to be read from a crossing. */
   public static final ElementCauses NONE = new ElementCauses(new long[0], true);
+
+  /** A group with more causes gets one record that stands for them, so its memory is fixed. */
+  public static final int KEPT_MAX = 16;
 
   /** The two longs of each stamp. Once they are recorded, that record takes their place. */
   long[] stamps;
@@ -38,7 +41,16 @@ public final class ElementCauses {
     return stamps.length / 2;
   }
 
+  /** Both together, at the cost of no record. If they are too many, the other's are unknown. */
+  public ElementCauses andIfFew(ElementCauses other) {
+    ElementCauses both = and(other);
+    return both.count() > KEPT_MAX ? and(UNKNOWN) : both;
+  }
+
   ElementCauses and(ElementCauses other) {
+    if (this == NONE || this == other) {
+      return other;
+    }
     long[] both = stamps;
     for (int at = 0; at < other.stamps.length; at += 2) {
       if (!has(other.stamps[at], other.stamps[at + 1])) {

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * written only if the actor sends, waits or reads, so an element that just passes costs none.
  */
 public class ElementRecorder {
-  /** A group with more causes gets one record that stands for them, so its memory is fixed. */
-  private static final int CAUSES_KEPT = 16;
-
   private final Recorder recorder;
   private final RecordWriter recordWriter;
 
@@ -85,7 +82,7 @@ public class ElementRecorder {
   /** The causes of an element that is made of two. */
   public final ElementCauses both(ElementCauses one, ElementCauses other) {
     ElementCauses both = one.and(other);
-    if (both.count() > CAUSES_KEPT && context != null) {
+    if (both.count() > ElementCauses.KEPT_MAX && context != null) {
       ElementCauses before = inHand();
       actFor(both);
       recorder.entered(context);

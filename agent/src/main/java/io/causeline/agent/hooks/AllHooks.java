@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.streams.EndHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
@@ -51,6 +52,7 @@ public final class AllHooks {
           TestKitHooks.class,
           SourceHooks.class,
           ElementHooks.class,
+ EndHooks.class,
           HttpHooks.class,
           BodyHooks.class,
           JdkClientHooks.class,

@@ -74,6 +74,11 @@ public final class AwaitedResult {
     }
   }
 
+  /** The causes in hand, and those of the result that has been read, if there is one. */
+  ElementCauses causesSoFar() {
+    return causes(true);
+  }
+
   ElementCauses causesOf(@Nullable Object element) {
     return causes(
         future != null

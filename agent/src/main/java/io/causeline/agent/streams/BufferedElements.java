@@ -43,7 +43,7 @@ public final class BufferedElements {
       if (stage.result != null && element instanceof Carrier) {
         stage.result.takePlace();
       }
-      actor.take(
+      stage.takeFromBuffer(
           stage.result != null && element instanceof Carrier place
               ? stage.withResult(first, place)
               : first);

@@ -2,8 +2,6 @@ package io.causeline.agent.streams;
 
 import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
-import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.services.Loaders;
 import io.causeline.recorder.ElementCauses;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,18 +41,14 @@ final class ElementGroup {
     }
   }
 
-  /**
-   * Returns the causes of the group that is given out.
-   *
-   * @param complete whether it has no causes but its elements
-   */
-  ElementCauses close(boolean complete) {
+  /** Returns the causes of the group that is given out. */
+  ElementCauses close() {
     if (earlier == null || !StreamSources.holdsPending(logic)) {
       includeLatest();
     }
     ElementCauses all = Objects.requireNonNullElse(earlier, UNKNOWN);
     earlier = null;
-    return complete ? all : actor.both(all, UNKNOWN);
+    return all;
   }
 
   private void includeLatest() {
@@ -68,13 +62,7 @@ final class ElementGroup {
 
   private boolean isSupervised() {
     if (supervised == null) {
-      Object deciders = Loaders.frameworksObject(logic.getClass(), "stream.Supervision");
-      Object stopping = Reflect.call(deciders, "stoppingDecider");
-      supervised =
-          Reflect.elements(Reflect.call(logic, "attributes", "attributeList")).stream()
-              .filter(it -> it.getClass().getName().endsWith("$SupervisionStrategy"))
-              .limit(1)
-              .anyMatch(strategy -> Reflect.call(strategy, "decider") != stopping);
+      supervised = StreamSources.isSupervised(logic);
     }
     return supervised;
   }

@@ -54,10 +54,10 @@ public final class ElementHooks {
   @Hook(in = INTERPRETER, method = "runAsyncInput")
   public static final class RunCallback {
     @OnMethodEnter
-    public static void enter(@This StreamPart interpreter, @Argument(0) StreamPart logic) {
+    public static void enter(@This StreamPart interpreter, @Argument(0) StreamPart logic, @Argument(1) @Nullable Object event) {
       RunStages.enter(interpreter);
       if (logic.causelineFollowed() instanceof StreamStage stage) {
-        stage.enterOnCallback();
+        stage.enterOnCallback(event);
       }
     }
 
@@ -74,7 +74,7 @@ public final class ElementHooks {
         @This StreamPart interpreter, @Argument(0) StreamPart.Connection connection) {
       if (interpreter.causelineFollowed() != null
           && connection.causelineDownstream().causelineFollowed() instanceof StreamStage stage) {
-        stage.enter();
+        stage.enterOnOffer(connection);
       }
     }
 

@@ -15,16 +15,22 @@ enum StageKind {
       Map Collect CollectFirst CollectWhile Take TakeWhile TakeWithin Drop DropWhile DropWithin
       DropRepeated Log LogWithMarker LimitWeighted MapError Recover RecoverWith Watch DoOnFirst
       DoOnCancel ZipWithIndex ZipWithIndexJava Buffer Delay Timers KillSwitches SharedKillSwitch
-      GraphStages.(Identity|Detacher|MonitorFlow|TerminationWatcher) CoupledTerminationBidi
+      GraphStages.(Identity|Detacher|MonitorFlow) CoupledTerminationBidi
       Merge MergePreferred MergePrioritized Interleave Concat OrElse
       Broadcast Balance UnzipWith[0-9]+ MergeHub BroadcastHub PartitionHub BoundedSourceQueueStage
-      FlattenMerge Switch SubSink FutureFlow SetupFlowStage SetupSourceStage LazySource
+      FlattenMerge Switch FutureFlow SetupFlowStage SetupSourceStage LazySource
       RestartWithBackoff(Source|Flow|Sink) GraphStages.FutureFlattenSource
-      ActorGraphInterpreter.ActorOutputBoundary ActorRefSinkStage ActorRefBackpressureSinkStage
-      HeadOptionStage QueueSink FastForwardingFilter
+      ActorRefBackpressureSinkStage QueueSink FastForwardingFilter
+      HttpEntity.Limitable StreamUtils.DelayCancellationStage \\S*OneHundredContinueStage
       (External)?(Plain|Committable|Transactional)(Sub)?Source(StageLogic)?
       (Transactional)?SourceWithOffsetContext
       (DefaultProducer|TransactionalProducer|CommittingProducerSink)StageLogic"""),
+  /** It passes elements and their end to another of the framework's streams. */
+  FORWARDS("SubSink ActorGraphInterpreter.ActorOutputBoundary"),
+  /** It passes elements on, or is a sink. What it does at its input's end comes of them all. */
+  CONCLUDES("GraphStages.TerminationWatcher ActorRefSinkStage HeadOptionStage TakeLastStage"),
+  /** The same for a sink that does not even take its elements. */
+  DISCARDS("GraphStages.IgnoreSink CountSink"),
   /** It passes elements on, and then gives out one that is as a fixed source's. */
   APPENDS("SingleConcat"),
   /** It keeps its latest element, or the parts of that, until they are asked for. */
@@ -32,13 +38,21 @@ enum StageKind {
   /** It keeps the first element of each substream, and its latest. */
   SPLITS("GroupBy Split"),
   /** What it does for an element may be for earlier ones too. */
-  KEEPS_STATE("StatefulMap StatefulMapConcat Scan Sliding PrefixAndTail FlatMapPrefix LazySink"),
+  KEEPS_STATE("StatefulMap StatefulMapConcat FlatMapPrefix LazySink"),
+  /** What it does for an element is for all earlier ones too. A callback may bring a result. */
+  ACCUMULATES("Scan ScanAsync"),
+  /** It gives out its latest elements as a sequence. */
+  SLIDES("Sliding"),
+  /** It gives out its first elements as a group, and passes the others to a substream. */
+  PREFIXES("PrefixAndTail"),
   /** It takes one element of each inlet at once. */
   ZIPS("ZipWith([0-9]+|N)"),
   /** It gives out all that it has taken since it last did, but for one that is left pending. */
   GROUPS("GroupedWeighted GroupedWeightedWithin Batch"),
-  /** The same at its input's end, whose causes are not followed. */
-  FOLDS("Fold Reduce"),
+  /** It gathers its elements into one result, which its input's end causes too. */
+  FOLDS("Fold Reduce SeqStage ToStrict"),
+  /** The same, and a future's callback brings each result on the way. */
+  FOLDS_FUTURES("FoldAsync"),
   /** It passes elements on, and waits for a future of each. */
   AWAITS("MapAsync"),
   /** The same, and each future's callback brings it the result. */
@@ -50,14 +64,15 @@ enum StageKind {
   /** It queues the elements that come over an asynchronous boundary. */
   BOUNDARY("ActorGraphInterpreter.BatchingActorInputBoundary"),
   /** Whoever ran the stream has caused its elements. */
-  FIXED("(Iterable|Array|Range|LazySingle)Source GraphStages.(Single|Repeat)Source"),
+  FIXED("(Iterable|Array|Range|LazySingle|Empty)Source GraphStages.(Single|Repeat)Source"),
   /** The same, together with whoever completes its future. */
   FUTURE("LazyFutureSource GraphStages.FutureSource"),
   /** Any other stage. The causes of all that it does are unknown. */
   UNKNOWN("");
 
   private static final String PACKAGES =
-      "(stream(\\.impl(\\.fusing)?|\\.scaladsl)?|(kafka|persistence\\.typed)\\.internal)\\.";
+      "(stream(\\.impl(\\.fusing)?|\\.scaladsl)?|(kafka|persistence\\.typed)\\.internal"
+          + "|http\\.(impl\\.(util|engine\\.server)|scaladsl\\.model))\\.";
 
   private static final ClassFacts<StageKind> KINDS = ClassFacts.from(StageKind::ofClass);
 
@@ -72,16 +87,36 @@ enum StageKind {
     return switch (kind) {
       case FIXED, BOUNDARY -> StreamSources.isOutside(logic) ? UNKNOWN : kind;
       case KEEPS_STATE -> StreamSources.isMapConcat(logic) ? HOLDS : kind;
+      case ACCUMULATES -> StreamSources.isSupervised(logic) ? KEEPS_STATE : kind;
       default -> kind;
     };
   }
 
   boolean readsFutures() {
-    return this == AWAITS || this == CONCATENATES || this == AWAITS_CALLBACK || this == FUTURE;
+    return this == AWAITS || this == CONCATENATES || this == AWAITS_CALLBACK || this == FUTURE || keepsResults();
   }
 
   boolean getsElementsByCallback() {
-    return this == RECEIVES || this == AWAITS_CALLBACK || this == FUTURE;
+    return this == RECEIVES || this == AWAITS_CALLBACK || this == FUTURE || keepsResults();
+  }
+
+  /** Whether each result of its function is given to that function's next call. */
+  boolean keepsResults() {
+    return this == ACCUMULATES || this == FOLDS_FUTURES;
+  }
+
+  boolean folds() {
+    return this == FOLDS || this == FOLDS_FUTURES;
+  }
+
+  /** Whether what it does at its input's end is known to have the causes of a {@link StreamEnd}. */
+  boolean actsOnEnd() {
+    return this == CONCLUDES || this == DISCARDS || folds();
+  }
+
+  /** Whether it is a source that ends for the element or the callback in hand. */
+  boolean endsByItself() {
+    return this == FIXED || this == FUTURE || this == RECEIVES;
   }
 
   private static StageKind ofClass(Class<?> logic) {
@@ -90,6 +125,6 @@ enum StageKind {
         return kind;
       }
     }
-    return UNKNOWN;
+    return StreamSources.watchesBody(logic) ? PASSES : UNKNOWN;
   }
 }

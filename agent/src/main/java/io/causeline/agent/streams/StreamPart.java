@@ -13,6 +13,14 @@ public interface StreamPart {
     StreamPart causelineUpstream();
 
     StreamPart causelineDownstream();
+
+    /** The interpreter's flags. */
+    int causelineState();
+
+    /** The causes of its end. That may have to wait for its last element to be taken. */
+    @Nullable Object causelineEnd();
+
+    void causelineEnd(@Nullable Object causes);
   }
 
   /** An inlet or an outlet. */

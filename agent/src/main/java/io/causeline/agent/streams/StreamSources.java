@@ -1,5 +1,6 @@
 package io.causeline.agent.streams;
 
+import io.causeline.agent.trace.services.Loaders;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
@@ -121,6 +122,32 @@ final class StreamSources {
   static boolean isMapConcat(Object stage) {
     return nameOf(stage).startsWith("stream.impl.fusing.StatefulMapConcat$")
         && wasGiven(stage, "f", maker -> nameOf(maker).startsWith("stream.scaladsl.FlowOps$"));
+  }
+
+  /** Whether a stage may drop elements, or start afresh, after a failure. */
+  static boolean isSupervised(Object logic) {
+      Object deciders = Loaders.frameworksObject(logic.getClass(), "stream.Supervision");
+      Object stopping = Reflect.call(deciders, "stoppingDecider");
+      return
+          Reflect.elements(Reflect.call(logic, "attributes", "attributeList")).stream()
+              .filter(it -> it.getClass().getName().endsWith("$SupervisionStrategy"))
+              .limit(1)
+              .anyMatch(strategy -> Reflect.call(strategy, "decider") != stopping);
+  }
+
+  /** Whether this is the class of the nameless stage by which HTTP learns of a body's end. */
+  static boolean watchesBody(Class<?> stage) {
+    return Framework.nameOf(stage).startsWith("http.impl.util.StreamUtils$")
+        && FIELDS.get(stage).stream()
+            .filter(field -> field.getName().equals("$outer"))
+            .flatMap(outer -> FIELDS.get(outer.getType()).stream())
+            .anyMatch(field -> field.getName().contains("terminationPromise"));
+  }
+
+  /** Whether a boundary's output goes to another library, whose code then runs in the stream. */
+  static boolean hasOutsideSubscriber(Object stage) {
+    return holds(
+        stage, "subscriber", it -> !nameOf(it).contains("$BatchingActorInputBoundary$"));
   }
 
   /** Whether a stage that makes groups has put an element aside for the next one. */

@@ -1,5 +1,9 @@
 package io.causeline.agent.streams;
 
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.ClassFacts;
+import static io.causeline.recorder.ElementCauses.NONE;
 import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
 import io.causeline.agent.trace.Carrier;
@@ -13,10 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the elements through one running stage of a known {@link StageKind}. */
 public final class StreamStage {
+  private static final ClassFacts<Boolean> ENDS_SUBSTREAM =
+      ClassFacts.from(
+          type -> Framework.nameOf(type).matches(".*ActorSubscriberMessage\\$On(Complete\\$|Error)"));
+
   final StreamActor actor;
   private final StageKind kind;
 
-  /** The causes of its latest element, or for a source, of its stream's start. */
+  /**
+   * The causes of its latest element, or for a source, of its stream's start. For one that keeps
+   * results, those of all its elements.
+   */
   private ElementCauses held;
 
   /** Those of the element that the running callback has brought to a source. */
@@ -29,16 +40,20 @@ public final class StreamStage {
   private boolean owesElement;
 
   private final ElementCauses start;
-  private final @Nullable ElementGroup group;
+  private final StreamEnd end;
+  private @Nullable ElementGroup group;
+  private final @Nullable Window window;
   private final @Nullable ArrayDeque<ElementCauses> boundary;
   public final @Nullable AwaitedResult result;
 
-  private StreamStage(StreamActor actor, Object logic, StageKind kind, ElementCauses start) {
+  private StreamStage(StreamActor actor, Object logic, StageKind kind, ElementCauses start, boolean isGathered) {
     this.actor = actor;
     this.kind = kind;
     this.start = start;
-    held = kind == StageKind.FIXED || kind == StageKind.FUTURE ? start : UNKNOWN;
-    boolean groups = kind == StageKind.GROUPS || kind == StageKind.FOLDS;
+    held = kind == StageKind.FIXED || kind == StageKind.FUTURE ? start : kind.keepsResults() ? NONE : UNKNOWN;
+    end = new StreamEnd(actor, isGathered);
+    window = kind == StageKind.SLIDES ? new Window() : null;
+    boolean groups = kind == StageKind.GROUPS || kind == StageKind.PREFIXES;
     group = groups ? new ElementGroup(actor, logic) : null;
     boundary = kind == StageKind.BOUNDARY ? new ArrayDeque<>() : null;
     result = kind.readsFutures() ? new AwaitedResult(actor) : null;
@@ -52,10 +67,15 @@ public final class StreamStage {
     }
     interpreter.causelineFollowed(actor);
     ElementCauses start = actor.takeArriving();
-    for (Object logic : logics) {
-      StageKind kind = StageKind.of(logic);
-      if (kind != StageKind.UNKNOWN) {
-        ((StreamPart) logic).causelineFollowed(new StreamStage(actor, logic, kind, start));
+    StageKind[] kinds = new StageKind[logics.length];
+    boolean isGathered = false;
+    for (int at = 0; at < logics.length; at++) {
+      kinds[at] = StageKind.of(logics[at]);
+      isGathered |= kinds[at].folds();
+    }
+    for (int at = 0; at < logics.length; at++) {
+      if (kinds[at] != StageKind.UNKNOWN) {
+        ((StreamPart) logics[at]).causelineFollowed(new StreamStage(actor, logics[at], kinds[at], start, isGathered));
       }
     }
   }
@@ -74,6 +94,24 @@ public final class StreamStage {
     }
   }
 
+  /** The same where a connection offers it an element. */
+  public void enterOnOffer(StreamPart connection) {
+    enter();
+    if (kind == StageKind.DISCARDS) {
+      grab(connection);
+    }
+  }
+
+  /** The same where one of its inputs has ended. */
+  void enterOnEnd(Object logic, ElementCauses causes) {
+    enter();
+    end.addInputsEnd(causes);
+    if (kind.actsOnEnd()
+        || (kind == StageKind.FORWARDS && !StreamSources.hasOutsideSubscriber(logic))) {
+      take(causesOfEnd());
+    }
+  }
+
   /** The same where it is asked for an element. */
   public void enterOnDemand() {
     enter();
@@ -83,14 +121,17 @@ public final class StreamStage {
   }
 
   /** The same for a callback or a timer. */
-  public void enterOnCallback() {
+  public void enterOnCallback(@Nullable Object event) {
     if (kind.getsElementsByCallback()) {
       enter();
       ElementCauses arriving = actor.takeArriving();
       brought = kind == StageKind.RECEIVES ? arriving : null;
-      take(arriving);
+      takeNew(kind.keepsResults() ? accumulate(arriving) : arriving);
     } else {
       enterOnDemand();
+      if (event != null && ENDS_SUBSTREAM.get(event.getClass())) {
+        end.addInputsEnd(actor.takeArriving());
+      }
     }
   }
 
@@ -99,6 +140,13 @@ public final class StreamStage {
     actor.beginStages();
     enter();
     Objects.requireNonNull(boundary).add(isRunning() ? actor.ofStep() : UNKNOWN);
+  }
+
+  /** The same for the stream's end. */
+  public void enterOnLastMessage() {
+    actor.beginStages();
+    enter();
+    end.addInputsEnd(isRunning() ? actor.ofStep() : UNKNOWN);
   }
 
   public void leaveMessage() {
@@ -119,29 +167,89 @@ public final class StreamStage {
       causes = actor.both(causes, UNKNOWN);
     } else if (kind == StageKind.ZIPS && actor.inHand() != null) {
       causes = actor.both(actor.inHandOrUnknown(), causes);
+      end.passOn();
     }
     if (group != null) {
       group.add(causes);
+    } else if (window != null) {
+      window.add(causes);
+    } else if (kind.keepsResults()) {
+      causes = accumulate(causes);
     }
     held = causes;
     hasGrabbed = true;
     owesElement = true;
+    takeNew(causes);
+  }
+
+  private ElementCauses accumulate(ElementCauses more) {
+    held = actor.both(held, more);
+    return held;
+  }
+
+  /** Takes an element in hand that causes its end, unless it is passed on. */
+  private void takeNew(ElementCauses causes) {
     take(causes);
+    if (kind.keepsResults()) {
+      end.passOn();
+    }
+    if (group == null && kind != StageKind.FORWARDS) {
+      end.take(causes);
+    }
+  }
+
+  /** A stage that waits for futures may drop what it has buffered. */
+  void takeFromBuffer(ElementCauses causes) {
+    if (result == null) {
+      take(causes);
+    } else {
+      takeNew(causes);
+    }
+  }
+
+  private void passOn() {
+    if (!kind.actsOnEnd()) {
+      end.passOn();
+    }
+  }
+
+  /** Takes its end in hand, and returns what was there before. */
+  public @Nullable ElementCauses takeEnd() {
+    ElementCauses before = actor.inHand();
+    take(causesOfEnd());
+    return before;
+  }
+
+  /** The causes of the end that it now gives to an outlet or a substream. */
+  ElementCauses causesOfEnd() {
+    ElementCauses inHand = isRunning() && (hasGrabbed || kind.endsByItself()) ? actor.inHand() : null;
+    if (inHand != null) {
+      return actor.both(end.causes(), inHand);
+    }
+    return isRunning() && end.hasInputEnded() ? end.causes() : UNKNOWN;
   }
 
   /** Notes that it gives out an element, and returns that one's causes. */
   public ElementCauses push(@Nullable Object element) {
     boolean appends = kind == StageKind.APPENDS && !owesElement;
     owesElement = false;
+    passOn();
     if (appends) {
       return start;
+    } else if (kind.folds()) {
+      return causesOfEnd();
+    } else if (kind == StageKind.ACCUMULATES && actor.inHand() == null) {
+      return held == NONE ? start : held;
+    } else if (window != null) {
+      return window.ofLatest((Integer) Reflect.call(Objects.requireNonNull(element), "size"));
     } else if (boundary != null) {
       return Objects.requireNonNullElse(boundary.poll(), UNKNOWN);
     } else if (group != null) {
       group.updateLatest(isRunning() ? actor.inHand() : null);
       take(null);
-      ElementCauses all = group.close(kind == StageKind.GROUPS);
+      ElementCauses all = group.close();
       take(group.latest());
+      group = kind == StageKind.PREFIXES ? null : group;
       return all;
     }
     return causesOf(element);
@@ -157,11 +265,15 @@ public final class StreamStage {
 
   /** The same for one that it buffers. A queue may first take out another, to make room. */
   ElementCauses causesOfBuffered(@Nullable Object element) {
+    if (hasGrabbed || brought != null) {
+      passOn();
+    }
     return brought != null && isRunning() ? brought : causesOf(element);
   }
 
   /** Notes that it makes a handler or a substream, which will give out this element later. */
   public void leaveWith(StreamPart later, @Nullable Object element) {
+    passOn();
     later.causelineFollowed(group == null ? causesOf(element) : UNKNOWN);
   }
 
@@ -193,6 +305,7 @@ public final class StreamStage {
 
   /** Notes that it gives an element to a substream. */
   public void pushTo(StreamPart substream) {
+    passOn();
     boolean first = substream.causelineFollowed() != null;
     ElementCauses causes = first ? StreamActor.takeFrom(substream) : held;
     if (kind == StageKind.SPLITS && actor.inHand() == null) {
@@ -202,6 +315,13 @@ public final class StreamStage {
 
   /** Notes what its handler ends with. Its function may have waited for more causes. */
   void leave(@Nullable ElementCauses inHand) {
+    if (kind == StageKind.RECEIVES) {
+      // A callback that has brought no element may have asked for the end.
+      end.keepLatest();
+    } else if (inHand != null && hasGrabbed) {
+      held = kind.keepsResults() && result != null ? result.causesSoFar() : held;
+      end.updateLatest(kind.keepsResults() ? held : inHand);
+    }
     if (group != null) {
       group.updateLatest(inHand);
     } else if (inHand != null

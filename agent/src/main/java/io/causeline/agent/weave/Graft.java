@@ -235,6 +235,8 @@ enum Graft {
         STREAM_PART.addTo(type);
         type.getter("causelineUpstream", "outOwner", StreamPart.class);
         type.getter("causelineDownstream", "inOwner", StreamPart.class);
+        type.getter("causelineState", "portState", int.class);
+        type.variable("causelineEnd", Object.class);
       }
       case PORT -> type.getter("causelineIndex", "id", int.class);
       case ADAPTER -> type.getter("causelineAdapted", "runnable", Object.class);

@@ -1,0 +1,109 @@
+package io.causeline.agent.streams;
+
+import static io.causeline.recorder.ElementCauses.UNKNOWN;
+
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.ElementCauses;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the causes of a stream's end from stage to stage. Those of a failure are unknown. */
+public final class EndHooks {
+  private static final String INTERPRETER = "stream.impl.fusing.GraphInterpreter";
+
+  /** The flags of a connection, as the interpreter has them. */
+  private static final int PUSHING = 4;
+
+  private static final int IN_CLOSED = 16;
+  private static final int OUT_CLOSED = 32;
+
+  private EndHooks() {}
+
+  public static void close(StreamPart.Connection connection, boolean fails) {
+    if ((connection.causelineState() & OUT_CLOSED) == 0
+        && connection.causelineDownstream().causelineFollowed() instanceof StreamStage) {
+      connection.causelineEnd(
+          !fails && connection.causelineUpstream().causelineFollowed() instanceof StreamStage stage
+              ? stage.causesOfEnd()
+              : UNKNOWN);
+    }
+  }
+
+  /** The end comes only after the last element, and not to a stage that has cancelled. */
+  public static void deliver(StreamPart.Connection connection, ElementCauses end) {
+    StreamPart logic = connection.causelineDownstream();
+    if ((connection.causelineState() & (PUSHING | IN_CLOSED)) == 0
+        && logic.causelineFollowed() instanceof StreamStage stage) {
+      stage.enterOnEnd(logic, end);
+    }
+  }
+
+  @Hook(
+      in = INTERPRETER,
+      method = {"complete", "fail"})
+  public static final class Close {
+    @OnMethodEnter
+    public static void enter(
+        @Argument(0) StreamPart.Connection connection, @MethodName String method) {
+      close(connection, method.equals("fail"));
+    }
+  }
+
+  @Hook(in = INTERPRETER, method = "processEvent")
+  public static final class Deliver {
+    @OnMethodEnter
+    public static void enter(@Argument(0) StreamPart.Connection connection) {
+      if (connection.causelineEnd() instanceof ElementCauses end) {
+        deliver(connection, end);
+      }
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(
+        @This StreamPart interpreter, @Argument(0) StreamPart.Connection connection) {
+      if (connection.causelineEnd() != null) {
+        ElementHooks.Offer.exit(interpreter);
+      }
+    }
+  }
+
+  @Hook(
+      in = "stream.impl.fusing.ActorGraphInterpreter$BatchingActorInputBoundary",
+      method = "onComplete")
+  public static final class CrossBoundary {
+    @OnMethodEnter
+    public static void enter(@This StreamPart logic) {
+      if (logic.causelineFollowed() instanceof StreamStage stage) {
+        stage.enterOnLastMessage();
+      }
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This StreamPart logic) {
+      ElementHooks.CrossBoundary.exit(logic);
+    }
+  }
+
+  /** A callback takes the end to the substream, with the causes that are in hand. */
+  @Hook(in = "stream.stage.GraphStageLogic$SubSourceOutlet", method = "complete")
+  public static final class EndSubstream {
+    @OnMethodEnter
+    public static @Nullable ElementCauses enter(@FieldValue("$outer") StreamPart logic) {
+      return logic.causelineFollowed() instanceof StreamStage stage ? stage.takeEnd() : null;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(
+        @FieldValue("$outer") StreamPart logic, @Enter @Nullable ElementCauses before) {
+      if (logic.causelineFollowed() instanceof StreamStage stage) {
+        stage.take(before);
+      }
+    }
+  }
+}
