@@ -49,6 +49,9 @@ class OrderIT {
           .as("the records of 2,000 callbacks, of which one sends")
           .filteredOn(entry -> entry.actorId().equals("silentLoop-looper"))
           .hasSizeBetween(3, 10);
+      assertThat(records.of(RecordKind.ASIDE))
+          .map(aside -> aside.shape() == null ? null : aside.shape().unfollowedStage())
+          .contains("OneBehind", "StatefulMapConcat", "a long run of elements");
       index(records);
       Map<String, List<String[]>> byScenario =
           result.output().stream()

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import org.jspecify.annotations.Nullable;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
 
@@ -8,10 +9,12 @@ import java.util.Arrays;
  * that actor may use it.
  */
 public final class ElementCauses {
-  public static final ElementCauses UNKNOWN = new ElementCauses(new long[0], false);
+  public static final ElementCauses UNKNOWN = new ElementCauses(new long[0], BuiltIn.SIGNAL);
 
   /** Those of an empty group, or of an element that is about to be read from a crossing. */
-  public static final ElementCauses NONE = new ElementCauses(new long[0], true);
+  public static final ElementCauses NONE = new ElementCauses(new long[0], null);
+
+  public static final ElementCauses TOO_MANY = unknownBehind("a long run of elements");
 
   /** A group with more causes gets one record that stands for them, so its memory is fixed. */
   public static final int KEPT_MAX = 16;
@@ -19,22 +22,33 @@ public final class ElementCauses {
   /** The two longs of each stamp. Once they are recorded, that record takes their place. */
   long[] stamps;
 
-  private final boolean complete;
+  /** The message of the aside which says that there may be more causes; null if there are none. */
+  final @Nullable Object doubt;
 
-  ElementCauses(long[] stamps, boolean complete) {
+  ElementCauses(long[] stamps, @Nullable Object doubt) {
     this.stamps = stamps;
-    this.complete = complete;
+    this.doubt = doubt;
+  }
+
+  /** As {@link #UNKNOWN}, but a report can name the stage. That costs a record in each step. */
+  public static ElementCauses unknownBehind(String stage) {
+    return new ElementCauses(new long[0], new Unfollowed(stage));
   }
 
   public static ElementCauses of(long id, long bits) {
     return Stamp.isRecord(id) || Stamp.isDated(id)
-        ? new ElementCauses(new long[] {id, bits}, true)
+        ? new ElementCauses(new long[] {id, bits}, null)
         : UNKNOWN;
   }
 
   /** False if there may be more causes than these. */
   public boolean isComplete() {
-    return complete;
+    return doubt == null;
+  }
+
+  /** Whether no cause is known. Any number of elements may share such an object. */
+  public boolean isUnknown() {
+    return doubt != null && stamps.length == 0;
   }
 
   int count() {
@@ -44,7 +58,7 @@ public final class ElementCauses {
   /** Both together, at the cost of no record. If they are too many, the other's are unknown. */
   public ElementCauses andIfFew(ElementCauses other) {
     ElementCauses both = and(other);
-    return both.count() > KEPT_MAX ? and(UNKNOWN) : both;
+    return both.count() > KEPT_MAX ? and(TOO_MANY) : both;
   }
 
   ElementCauses and(ElementCauses other) {
@@ -58,10 +72,8 @@ public final class ElementCauses {
         System.arraycopy(other.stamps, at, both, both.length - 2, 2);
       }
     }
-    boolean bothComplete = complete && other.complete;
-    return both == stamps && bothComplete == complete
-        ? this
-        : new ElementCauses(both, bothComplete);
+    Object first = doubt == null ? other.doubt : doubt;
+    return both == stamps && first == doubt ? this : new ElementCauses(both, first);
   }
 
   private boolean has(long id, long bits) {

@@ -72,7 +72,7 @@ public class ElementRecorder {
   public final @Nullable ElementCauses inHand() {
     Activity now = activity;
     if (inHand != null && now != null && now.deferred == null && now.head != recordedHead) {
-      recorded = new ElementCauses(stampOfHead(now), inHand.isComplete());
+      recorded = new ElementCauses(stampOfHead(now), inHand.doubt);
       recordedHead = now.head;
       inHand = recorded;
     }
@@ -99,8 +99,8 @@ public class ElementRecorder {
     }
     long[] stamps = causes.stamps;
     int at = 0;
-    if (!causes.isComplete()) {
-      recordWriter.record(running, now, RecordKind.ASIDE, BuiltIn.SIGNAL, step, stepBits);
+    if (causes.doubt != null) {
+      recordWriter.record(running, now, RecordKind.ASIDE, causes.doubt, step, stepBits);
     } else if (stamps.length > 0 && Stamp.index(stamps[1]) == Stamp.OWN) {
       recordWriter.record(
           running, now, RecordKind.ASIDE, BuiltIn.FOR_ELEMENT, stamps[0], stamps[1]);

@@ -38,6 +38,8 @@ public record Shape(
   /** Among the {@link #types} of an agent that reads no collection. No rule can spell it. */
   public static final String NO_COLLECTIONS = unrecorded(Elements.EACH);
 
+  private static final String BEHIND = "(behind ";
+
   public Shape(String name, List<String> types, List<String> fields, int planVersion) {
     this(name, types, fields, planVersion, null, Source.UNKNOWN, Mark.NONE);
   }
@@ -96,6 +98,16 @@ public record Shape(
 
   public static Shape builtIn(String name) {
     return new Shape("(" + name + ")", List.of(), List.of(), 0);
+  }
+
+  /** For the aside which says that an element's causes are unknown, because of this stage. */
+  public static Shape behind(String stage) {
+    return new Shape(BEHIND + stage + ")", List.of(), List.of(), 0);
+  }
+
+  /** The stage that {@link #behind} was given; null for any other shape. */
+  public @Nullable String unfollowedStage() {
+    return name.startsWith(BEHIND) ? name.substring(BEHIND.length(), name.length() - 1) : null;
   }
 
   public void write(ByteWriter out) {

@@ -128,7 +128,7 @@ public final class ElementHooks {
         @FieldValue("portToConn") Object[] connections)
         throws ReflectiveOperationException {
       ElementCauses causes =
-          logic.causelineFollowed() instanceof StreamStage stage ? stage.push(element) : null;
+          logic.causelineFollowed() instanceof StreamStage stage ? stage.push(element) : (ElementCauses) logic.causelineFollowed();
       if (Queries.areUsed() && element instanceof Holder && !Interpreter.isFetching(outlet)) {
         causes = Element.push(element, causes);
       }

@@ -1,7 +1,5 @@
 package io.causeline.agent.streams;
 
-import static io.causeline.recorder.ElementCauses.UNKNOWN;
-
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -23,15 +21,16 @@ public final class EndHooks {
   private static final int IN_CLOSED = 16;
   private static final int OUT_CLOSED = 32;
 
+  private static final ElementCauses OF_FAILURE = ElementCauses.unknownBehind("a failure");
+
   private EndHooks() {}
 
   public static void close(StreamPart.Connection connection, boolean fails) {
     if ((connection.causelineState() & OUT_CLOSED) == 0
         && connection.causelineDownstream().causelineFollowed() instanceof StreamStage) {
+      Object upstream = connection.causelineUpstream().causelineFollowed();
       connection.causelineEnd(
-          !fails && connection.causelineUpstream().causelineFollowed() instanceof StreamStage stage
-              ? stage.causesOfEnd()
-              : UNKNOWN);
+          fails ? OF_FAILURE : upstream instanceof StreamStage stage ? stage.causesOfEnd() : upstream);
     }
   }
 

@@ -175,7 +175,7 @@ public final class StreamActor extends ElementRecorder {
     long turn = frame.swapTurn(causes == null ? stepsTurn : causes == latest ? latestsTurn : 0);
     if (before == null) {
       stepsTurn = turn;
-    } else if (before != UNKNOWN) {
+    } else if (!before.isUnknown()) {
       latest = before;
       latestsTurn = turn;
     }

@@ -269,7 +269,7 @@ public final class StreamHooks {
     @OnMethodEnter
     public static void enter(@This Carrier input, @FieldValue("logic") StreamPart stage) {
       HandOvers.take(input);
-      if (stage.causelineFollowed() != null) {
+      if (stage.causelineFollowed() instanceof StreamStage) {
         StreamActor.expect((StreamPart) input);
       }
     }

@@ -40,6 +40,10 @@ public final class StreamStage {
   private boolean owesElement;
 
   private final ElementCauses start;
+
+  /** The causes that a stage's own state may add. */
+  private final ElementCauses ofState;
+
   private final StreamEnd end;
   private @Nullable ElementGroup group;
   private final @Nullable Window window;
@@ -51,6 +55,7 @@ public final class StreamStage {
     this.kind = kind;
     this.start = start;
     held = kind == StageKind.FIXED || kind == StageKind.FUTURE ? start : kind.keepsResults() ? NONE : UNKNOWN;
+    ofState = kind == StageKind.KEEPS_STATE ? StageNames.behind(logic) : NONE;
     end = new StreamEnd(actor, isGathered);
     window = kind == StageKind.SLIDES ? new Window() : null;
     boolean groups = kind == StageKind.GROUPS || kind == StageKind.PREFIXES;
@@ -59,7 +64,7 @@ public final class StreamStage {
     result = kind.readsFutures() ? new AwaitedResult(actor) : null;
   }
 
-  /** Begins to follow the known stages of a stream that starts. */
+  /** Begins to follow the known stages of a stream that starts. The others hold the unknown causes of all that they give out. */
   public static void follow(StreamPart interpreter, Object[] logics) {
     StreamActor actor = StreamActor.running();
     if (actor == null) {
@@ -74,9 +79,7 @@ public final class StreamStage {
       isGathered |= kinds[at].folds();
     }
     for (int at = 0; at < logics.length; at++) {
-      if (kinds[at] != StageKind.UNKNOWN) {
-        ((StreamPart) logics[at]).causelineFollowed(new StreamStage(actor, logics[at], kinds[at], start, isGathered));
-      }
+      ((StreamPart) logics[at]).causelineFollowed(kinds[at] == StageKind.UNKNOWN ? StageNames.behind(logics[at]) : new StreamStage(actor, logics[at], kinds[at], start, isGathered));
     }
   }
 
@@ -164,7 +167,7 @@ public final class StreamStage {
     if (!isRunning()) {
       causes = UNKNOWN;
     } else if (kind == StageKind.KEEPS_STATE) {
-      causes = actor.both(causes, UNKNOWN);
+      causes = actor.both(causes, ofState);
     } else if (kind == StageKind.ZIPS && actor.inHand() != null) {
       causes = actor.both(actor.inHandOrUnknown(), causes);
       end.passOn();

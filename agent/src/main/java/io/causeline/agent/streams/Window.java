@@ -1,7 +1,7 @@
 package io.causeline.agent.streams;
 
 import static io.causeline.recorder.ElementCauses.NONE;
-import static io.causeline.recorder.ElementCauses.UNKNOWN;
+import static io.causeline.recorder.ElementCauses.TOO_MANY;
 
 import io.causeline.recorder.ElementCauses;
 import java.util.ArrayDeque;
@@ -20,7 +20,7 @@ final class Window {
 
   /** Each element is in many windows, so a wide one would cost too many records. */
   ElementCauses ofLatest(int count) {
-    ElementCauses all = count > latestFirst.size() ? UNKNOWN : NONE;
+    ElementCauses all = count > latestFirst.size() ? TOO_MANY : NONE;
     Iterator<ElementCauses> earlier = latestFirst.iterator();
     for (int left = count; left > 0 && earlier.hasNext(); left--) {
       all = all.andIfFew(earlier.next());

@@ -1,5 +1,9 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.wire.Shape;
+import io.causeline.recorder.Unfollowed;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.ClassTable;
@@ -45,6 +49,7 @@ public final class RoleReader implements LastingClasses.Holder {
   private final ClassTable<Reading> unhandled = new ClassTable<>();
   private final ClassTable<Reading> failures = new ClassTable<>();
   private final ClassTable<Boolean> namedReceives = new ClassTable<>();
+  private final Map<String, Reading> behind = new ConcurrentHashMap<>();
 
   /**
    * Some of the sends, at even places, and of the receives, by {@linkplain #placeOf class word}.
@@ -200,6 +205,9 @@ public final class RoleReader implements LastingClasses.Holder {
   public Reading aside(@Nullable Object message) {
     if (message instanceof Marked withFields) {
       return mark(withFields.mark, withFields.fromIds);
+    } else if (message instanceof Unfollowed unfollowed) {
+      return behind.computeIfAbsent(
+          unfollowed.stage(), stage -> Reading.withoutFields(this, false, Shape.behind(stage)));
     }
     return message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : bare;
   }
