@@ -1,8 +1,8 @@
 package io.causeline.recorder;
 
-import org.jspecify.annotations.Nullable;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has caused one element of a stream: some sends, or records of the stream's own actor. Only

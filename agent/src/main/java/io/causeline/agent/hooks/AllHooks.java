@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.streams.EndHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
@@ -14,6 +13,7 @@ import io.causeline.agent.http.JdkServerHooks;
 import io.causeline.agent.http.PlayHooks;
 import io.causeline.agent.kafka.KafkaHooks;
 import io.causeline.agent.streams.ElementHooks;
+import io.causeline.agent.streams.EndHooks;
 import io.causeline.agent.streams.SourceHooks;
 import io.causeline.agent.streams.StreamHooks;
 import io.causeline.agent.weave.Hook;
@@ -52,7 +52,7 @@ public final class AllHooks {
           TestKitHooks.class,
           SourceHooks.class,
           ElementHooks.class,
- EndHooks.class,
+          EndHooks.class,
           HttpHooks.class,
           BodyHooks.class,
           JdkClientHooks.class,

@@ -54,7 +54,10 @@ public final class ElementHooks {
   @Hook(in = INTERPRETER, method = "runAsyncInput")
   public static final class RunCallback {
     @OnMethodEnter
-    public static void enter(@This StreamPart interpreter, @Argument(0) StreamPart logic, @Argument(1) @Nullable Object event) {
+    public static void enter(
+        @This StreamPart interpreter,
+        @Argument(0) StreamPart logic,
+        @Argument(1) @Nullable Object event) {
       RunStages.enter(interpreter);
       if (logic.causelineFollowed() instanceof StreamStage stage) {
         stage.enterOnCallback(event);
@@ -128,7 +131,9 @@ public final class ElementHooks {
         @FieldValue("portToConn") Object[] connections)
         throws ReflectiveOperationException {
       ElementCauses causes =
-          logic.causelineFollowed() instanceof StreamStage stage ? stage.push(element) : (ElementCauses) logic.causelineFollowed();
+          logic.causelineFollowed() instanceof StreamStage stage
+              ? stage.push(element)
+              : (ElementCauses) logic.causelineFollowed();
       if (Queries.areUsed() && element instanceof Holder && !Interpreter.isFetching(outlet)) {
         causes = Element.push(element, causes);
       }

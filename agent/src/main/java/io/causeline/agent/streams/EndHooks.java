@@ -30,7 +30,9 @@ public final class EndHooks {
         && connection.causelineDownstream().causelineFollowed() instanceof StreamStage) {
       Object upstream = connection.causelineUpstream().causelineFollowed();
       connection.causelineEnd(
-          fails ? OF_FAILURE : upstream instanceof StreamStage stage ? stage.causesOfEnd() : upstream);
+          fails
+              ? OF_FAILURE
+              : upstream instanceof StreamStage stage ? stage.causesOfEnd() : upstream);
     }
   }
 

@@ -93,7 +93,11 @@ enum StageKind {
   }
 
   boolean readsFutures() {
-    return this == AWAITS || this == CONCATENATES || this == AWAITS_CALLBACK || this == FUTURE || keepsResults();
+    return this == AWAITS
+        || this == CONCATENATES
+        || this == AWAITS_CALLBACK
+        || this == FUTURE
+        || keepsResults();
   }
 
   boolean getsElementsByCallback() {

@@ -1,10 +1,10 @@
 package io.causeline.agent.streams;
 
-import io.causeline.agent.trace.services.Loaders;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.Authors;
+import io.causeline.agent.trace.services.Loaders;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
@@ -126,13 +126,12 @@ final class StreamSources {
 
   /** Whether a stage may drop elements, or start afresh, after a failure. */
   static boolean isSupervised(Object logic) {
-      Object deciders = Loaders.frameworksObject(logic.getClass(), "stream.Supervision");
-      Object stopping = Reflect.call(deciders, "stoppingDecider");
-      return
-          Reflect.elements(Reflect.call(logic, "attributes", "attributeList")).stream()
-              .filter(it -> it.getClass().getName().endsWith("$SupervisionStrategy"))
-              .limit(1)
-              .anyMatch(strategy -> Reflect.call(strategy, "decider") != stopping);
+    Object deciders = Loaders.frameworksObject(logic.getClass(), "stream.Supervision");
+    Object stopping = Reflect.call(deciders, "stoppingDecider");
+    return Reflect.elements(Reflect.call(logic, "attributes", "attributeList")).stream()
+        .filter(it -> it.getClass().getName().endsWith("$SupervisionStrategy"))
+        .limit(1)
+        .anyMatch(strategy -> Reflect.call(strategy, "decider") != stopping);
   }
 
   /** Whether this is the class of the nameless stage by which HTTP learns of a body's end. */
@@ -146,8 +145,7 @@ final class StreamSources {
 
   /** Whether a boundary's output goes to another library, whose code then runs in the stream. */
   static boolean hasOutsideSubscriber(Object stage) {
-    return holds(
-        stage, "subscriber", it -> !nameOf(it).contains("$BatchingActorInputBoundary$"));
+    return holds(stage, "subscriber", it -> !nameOf(it).contains("$BatchingActorInputBoundary$"));
   }
 
   /** Whether a stage that makes groups has put an element aside for the next one. */

@@ -1,12 +1,12 @@
 package io.causeline.agent.streams;
 
-import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.ClassFacts;
 import static io.causeline.recorder.ElementCauses.NONE;
 import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
 import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.ElementCauses;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class StreamStage {
   private static final ClassFacts<Boolean> ENDS_SUBSTREAM =
       ClassFacts.from(
-          type -> Framework.nameOf(type).matches(".*ActorSubscriberMessage\\$On(Complete\\$|Error)"));
+          type ->
+              Framework.nameOf(type).matches(".*ActorSubscriberMessage\\$On(Complete\\$|Error)"));
 
   final StreamActor actor;
   private final StageKind kind;
@@ -50,11 +51,15 @@ public final class StreamStage {
   private final @Nullable ArrayDeque<ElementCauses> boundary;
   public final @Nullable AwaitedResult result;
 
-  private StreamStage(StreamActor actor, Object logic, StageKind kind, ElementCauses start, boolean isGathered) {
+  private StreamStage(
+      StreamActor actor, Object logic, StageKind kind, ElementCauses start, boolean isGathered) {
     this.actor = actor;
     this.kind = kind;
     this.start = start;
-    held = kind == StageKind.FIXED || kind == StageKind.FUTURE ? start : kind.keepsResults() ? NONE : UNKNOWN;
+    held =
+        kind == StageKind.FIXED || kind == StageKind.FUTURE
+            ? start
+            : kind.keepsResults() ? NONE : UNKNOWN;
     ofState = kind == StageKind.KEEPS_STATE ? StageNames.behind(logic) : NONE;
     end = new StreamEnd(actor, isGathered);
     window = kind == StageKind.SLIDES ? new Window() : null;
@@ -64,7 +69,10 @@ public final class StreamStage {
     result = kind.readsFutures() ? new AwaitedResult(actor) : null;
   }
 
-  /** Begins to follow the known stages of a stream that starts. The others hold the unknown causes of all that they give out. */
+  /**
+   * Begins to follow the known stages of a stream that starts. The others hold the unknown causes
+   * of all that they give out.
+   */
   public static void follow(StreamPart interpreter, Object[] logics) {
     StreamActor actor = StreamActor.running();
     if (actor == null) {
@@ -79,7 +87,11 @@ public final class StreamStage {
       isGathered |= kinds[at].folds();
     }
     for (int at = 0; at < logics.length; at++) {
-      ((StreamPart) logics[at]).causelineFollowed(kinds[at] == StageKind.UNKNOWN ? StageNames.behind(logics[at]) : new StreamStage(actor, logics[at], kinds[at], start, isGathered));
+      ((StreamPart) logics[at])
+          .causelineFollowed(
+              kinds[at] == StageKind.UNKNOWN
+                  ? StageNames.behind(logics[at])
+                  : new StreamStage(actor, logics[at], kinds[at], start, isGathered));
     }
   }
 
@@ -225,7 +237,8 @@ public final class StreamStage {
 
   /** The causes of the end that it now gives to an outlet or a substream. */
   ElementCauses causesOfEnd() {
-    ElementCauses inHand = isRunning() && (hasGrabbed || kind.endsByItself()) ? actor.inHand() : null;
+    ElementCauses inHand =
+        isRunning() && (hasGrabbed || kind.endsByItself()) ? actor.inHand() : null;
     if (inHand != null) {
       return actor.both(end.causes(), inHand);
     }

@@ -1,26 +1,26 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.wire.Shape;
-import io.causeline.recorder.Unfollowed;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.Marked;
+import io.causeline.recorder.Unfollowed;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What one version of the plan says about the events of all actors of one role. */
