@@ -13,7 +13,7 @@ tests:
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
-            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid", link: ""}
 
   - name: a report that assumes little pages too, beside a larger count of others
     interval: 15s
@@ -26,7 +26,7 @@ tests:
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
-            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid", link: ""}
 
   - name: a monitor that catches up repeats no page
     interval: 1m
@@ -55,7 +55,7 @@ tests:
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
-            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid", link: ""}
 
   - name: a restore that lowers the counts pages nobody
     interval: 1m
@@ -81,7 +81,7 @@ tests:
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
-            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid", link: ""}
       - {eval_time: 18m, alertname: CauselineViolation, exp_alerts: []}
 
   - name: a promoted rule alerts only for the suspects that it has had since
@@ -96,7 +96,7 @@ tests:
         alertname: CauselineSuspect
         exp_alerts:
           - exp_labels: {rule: new, set: docks, severity: warning}
-            exp_annotations: {summary: "Rule new looks broken, but records are missing. See: causeline suspects --rule new"}
+            exp_annotations: {summary: "Rule new looks broken, but records are missing. See: causeline suspects --rule new", link: ""}
 
   - name: a rule's labels reach its alert, and a shadow rule has no alert
     interval: 15s
@@ -114,7 +114,7 @@ tests:
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: cleared, set: docks, team: docks, severity: ticket, runbook: "https://wiki.example/cleared"}
-            exp_annotations: {summary: "Rule cleared was broken. See: causeline reports --rule cleared"}
+            exp_annotations: {summary: "Rule cleared was broken. See: causeline reports --rule cleared", link: ""}
       - {eval_time: 3m, alertname: CauselineSuspect, exp_alerts: []}
       - {eval_time: 3m, alertname: CauselineRuleError, exp_alerts: []}
 
@@ -140,7 +140,7 @@ tests:
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
-            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid", link: ""}
       - {eval_time: 9m, alertname: CauselineViolation, exp_alerts: []}
 
   - name: a report pages though its trigger was counted as unchecked, and no scrape saw it come
@@ -153,7 +153,7 @@ tests:
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
-            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid", link: ""}
       - {eval_time: 28m, alertname: CauselineViolation, exp_alerts: []}
 
   - name: failed scrapes do not page again for an old report
@@ -222,12 +222,12 @@ tests:
         alertname: CauselineAssumedViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: warning}
-            exp_annotations: {summary: "Rule paid was broken, if the report's assumptions are true. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken, if the report's assumptions are true. See: causeline reports --rule paid", link: ""}
       - eval_time: 22m
         alertname: CauselineViolation
         exp_alerts:
           - exp_labels: {rule: paid, severity: page}
-            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid", link: ""}
       - {eval_time: 22m, alertname: CauselineAssumedViolation, exp_alerts: []}
 
   - name: a new suspect warns, and an old one does not
@@ -241,7 +241,7 @@ tests:
         alertname: CauselineSuspect
         exp_alerts:
           - exp_labels: {rule: paid, severity: warning}
-            exp_annotations: {summary: "Rule paid looks broken, but records are missing. See: causeline suspects --rule paid"}
+            exp_annotations: {summary: "Rule paid looks broken, but records are missing. See: causeline suspects --rule paid", link: ""}
 
   - name: no agent is not health
     interval: 1m
@@ -479,3 +479,37 @@ tests:
         expr: count by (job) (ALERTS{alertname="CauselineNotChecking", alertstate="firing"})
         exp_samples:
           - {labels: '{job="dead"}', value: 1}
+
+  - name: an alert links to its rule's report, on a monitor of its own cluster that is ready
+    interval: 15s
+    input_series:
+      - {series: 'causeline_ready{job="one", instance="a"}', values: "0x16"}
+      - {series: 'causeline_ready{job="one", instance="b"}', values: "1x16"}
+      - {series: 'causeline_page{job="one", instance="a", url="https://a:7403/"}', values: "1x16"}
+      - {series: 'causeline_page{job="one", instance="b", url="https://b:7403/"}', values: "1x16"}
+      - {series: 'causeline_page{job="other", instance="c", url="https://0:7403/"}', values: "1x16"}
+      - {series: 'causeline_reported_total{job="one", instance="b", rule="paid&é", assumes="nothing"}', values: "0x8 1x8"}
+      - {series: 'causeline_reported_total{job="one", instance="b", rule="paid", assumes="something"}', values: "0x8 1x8"}
+      - {series: 'causeline_suspects_total{job="one", instance="b", rule="paid"}', values: "0x8 1x8"}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CauselineViolation
+        exp_alerts:
+          - exp_labels: {job: one, rule: paid&é, severity: page}
+            exp_annotations:
+              summary: "Rule paid&é was broken. See: causeline reports --rule paid&é"
+              link: https://b:7403/#/alerted?rule=paid%26%C3%A9
+      - eval_time: 3m
+        alertname: CauselineAssumedViolation
+        exp_alerts:
+          - exp_labels: {job: one, rule: paid, severity: warning}
+            exp_annotations:
+              summary: "Rule paid was broken, if the report's assumptions are true. See: causeline reports --rule paid"
+              link: https://b:7403/#/alerted?rule=paid&assumed=true
+      - eval_time: 3m
+        alertname: CauselineSuspect
+        exp_alerts:
+          - exp_labels: {job: one, rule: paid, severity: warning}
+            exp_annotations:
+              summary: "Rule paid looks broken, but records are missing. See: causeline suspects --rule paid"
+              link: https://b:7403/#/suspects?rule=paid

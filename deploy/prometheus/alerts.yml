@@ -33,6 +33,10 @@ groups:
             or on (job, rule) group by (job, rule) ({__name__=~"causeline_.+", rule!=""}))
             unless on (job, rule) (causeline_rule_info{shadow="true"} unless on (job, instance) causeline:out_of_touch)
 
+      # Where alerts link to: the address from `causeline links set page`, or else a ready monitor's.
+      - record: causeline:page
+        expr: group by (job, url) (causeline_page unless on (job, instance) causeline:out_of_touch)
+
       # increase() misses a count that rose before its first scrape, or while no scrape succeeded.
       # A restore takes the counts back, and then only their ages tell what is new.
       - alert: CauselineViolation
@@ -47,6 +51,7 @@ groups:
         labels: {severity: '{{ or $labels.severity "page" }}'}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken. See: causeline reports --rule {{ $labels.rule }}"
+          link: '{{ with printf "causeline:page{job=%q}" $labels.job | query }}{{ . | first | label "url" }}#/alerted?rule={{ $labels.rule | urlquery }}{{ end }}'
 
       - alert: CauselineAssumedViolation
         expr: |
@@ -60,6 +65,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken, if the report's assumptions are true. See: causeline reports --rule {{ $labels.rule }}"
+          link: '{{ with printf "causeline:page{job=%q}" $labels.job | query }}{{ . | first | label "url" }}#/alerted?rule={{ $labels.rule | urlquery }}&assumed=true{{ end }}'
 
       - alert: CauselineSuspect
         expr: |
@@ -74,6 +80,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} looks broken, but records are missing. See: causeline suspects --rule {{ $labels.rule }}"
+          link: '{{ with printf "causeline:page{job=%q}" $labels.job | query }}{{ . | first | label "url" }}#/suspects?rule={{ $labels.rule | urlquery }}{{ end }}'
 
       # In the next three cases checkedThrough stays current, and no gap need be open.
       - alert: CauselineNoAgent

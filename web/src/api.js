@@ -38,6 +38,13 @@ export async function get(path, query = {}) {
   return JSON.parse(await getText(path, query), keepDigits);
 }
 
+/** For a request's `catch`: gives nothing for a 404. @param {Error} failure @returns {undefined} */
+export function ifAbsent(failure) {
+  if (failure.cause !== 404) {
+    throw failure;
+  }
+}
+
 /**
  * An image on each of the other monitors, which loads only while that one is current. They are
  * stored, since Back may load this page from the browser's cache after its monitor has died.

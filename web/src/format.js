@@ -38,6 +38,11 @@ export function duration(ms) {
     : `${Math.round(size / 3_600_000)} h`;
 }
 
+/** Such as "every 5.0 s". @param {number} ms */
+export function pace(ms) {
+  return `every ${ms < 100 ? `${ms || "<1"} ms` : duration(ms)}`;
+}
+
 /** @param {unknown} field */
 export function value(field) {
   return typeof field === "string" ? JSON.stringify(field) : String(field);

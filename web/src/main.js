@@ -4,6 +4,7 @@ import { badge, note, patch, show } from "./dom.js";
 import { duration, idleness, millis, plural, safe } from "./format.js";
 import { catalogView } from "./views/catalog.js";
 import { clusterView } from "./views/cluster.js";
+import { alertedView } from "./views/context.js";
 import { coverageView } from "./views/coverage.js";
 import { gapView } from "./views/gap.js";
 import { reportView, suspectView } from "./views/report.js";
@@ -38,6 +39,9 @@ function route() {
   const query = Object.fromEntries(address.searchParams);
   if (screen === "reports" && id) {
     return ["reports", reportView(id)];
+  }
+  if (screen === "alerted") {
+    return ["reports", alertedView(query)];
   }
   if (screen === "gaps" && id) {
     return ["coverage", suspect ? suspectView(suspect) : gapView(id)];

@@ -89,6 +89,22 @@ interface Group {
   last: string;
   example: string;
   mark?: { state: string; until?: string; note: string };
+  everyMs?: number;
+  versions?: { text: string[]; deploys: GroupDeploy[] };
+}
+
+interface GroupDeploy {
+  service?: string;
+  version: string;
+  state: "seen" | "absent" | "other-groups" | "unknown";
+  reports?: number;
+  first?: string;
+  last?: string;
+}
+
+interface ReportContext {
+  group?: Group;
+  links: { name: string; of: string; url: string }[];
 }
 
 interface Gap {

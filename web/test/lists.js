@@ -46,6 +46,34 @@ export function listTests(given) {
     await page.close();
   });
 
+  test("a report and its group name their versions as text, and say that it is resolved", async () => {
+    const version = "<img src=x>";
+    /** @type {Group["versions"]} */
+    const versions = {
+      text: [`shop: on ${version}; not on 1, where triggers held`],
+      deploys: [
+        { service: "shop", version, state: "seen", reports: 1, first: ago(9), last: ago(9) },
+        { service: "shop", version: "1", state: "absent" },
+      ],
+    };
+    const own = { ...group({ state: "resolved", note: "FRT-212" }), versions };
+    const { page } = await open("reports/r1", {
+      "reports/r1": report(1),
+      "reports/r1/context": { group: own, links: [] },
+      groups: [own],
+      reports: { reports: [report(1)] },
+    });
+    await page
+      .locator(".context", { hasText: /Resolved.*FRT-212.*on <img src=x>; not on 1/ })
+      .waitFor();
+    await page.getByRole("link", { name: "The only report of its group" }).click();
+
+    await page.getByRole("row", { name: "shop 1 None, and triggers held there" }).waitFor();
+    await page.getByRole("row", { name: `shop ${version} 1 20` }).waitFor();
+    assert.equal(await page.locator("main img").count(), 0);
+    await page.close();
+  });
+
   test("a list marks the reports that alerted nobody", async () => {
     const reports = [report(1), report(2, { triage: "shadow" }), report(3, { triage: "muted" })];
     const { page } = await open("reports", { groups: [], reports: { reports } });

@@ -92,6 +92,28 @@ test("a search by key leads to a chain with a permanent link", async () => {
   );
 });
 
+test("an alert's link opens a report, which leads to its logs and its group", async () => {
+  await cluster.run("links", "set", "logs", "https://logs.example/?q={key}&pod={node}");
+  await page.goto(`${origin}/#/alerted?rule=paid-release`);
+  await page.waitForURL(/#\/reports\/\w{32}$/);
+  /** @type {Violation} */
+  const report = JSON.parse(await cluster.run("reports", page.url().slice(-32), "--json"));
+  const node = report.events.find(({ id }) => id === report.trigger)?.node;
+
+  assert.equal(report.rule, "paid-release");
+  assert.equal(
+    await page.getByRole("link", { name: /^logs/ }).first().getAttribute("href"),
+    `https://logs.example/?q=${report.bindings.s}&pod=${node}`,
+  );
+  await page.getByText(/first seen \d{4}-.* lately every/).waitFor();
+  await page.getByRole("link", { name: /^One of [\d,]+ like it/ }).click();
+  await page.getByRole("heading", { name: /reports in 1 group/ }).waitFor();
+  await page.getByRole("cell", { name: /^first \d{4}-.* last \d{4}-/ }).waitFor();
+
+  await page.goto(`${origin}/#/alerted?rule=payd`);
+  await page.getByText('No rule is named "payd"').waitFor();
+});
+
 /** The text of what Mermaid itself draws from this source. @param {string} source */
 async function mermaid(source) {
   assert.ok(cluster.browser);

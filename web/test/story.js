@@ -199,7 +199,10 @@ export function storyTests(given) {
   });
 
   test("a report whose mute has ended says so", async () => {
-    const answers = { "reports/r7": report(7, { triage: "muted" }), groups: [{ id: "g" }] };
+    const answers = {
+      "reports/r7": report(7, { triage: "muted" }),
+      "reports/r7/context": { group: { id: "g", count: 1, first: story({}).to }, links: [] },
+    };
     const { page } = await open("reports/r7", answers);
 
     await page.getByText("Mute ended").waitFor();

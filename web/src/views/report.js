@@ -1,4 +1,4 @@
-import { get, getText } from "../api.js";
+import { get, getText, ifAbsent } from "../api.js";
 import { diagram } from "../diagram/diagram.js";
 import { badge, facts, html, note, part, section } from "../dom.js";
 import {
@@ -14,6 +14,7 @@ import {
 } from "../format.js";
 import { triage } from "../marks.js";
 import { aftermathPart, lacksLaterEvent } from "./aftermath.js";
+import { drawContext } from "./context.js";
 
 const FINDINGS_SHOWN = 8;
 
@@ -30,18 +31,7 @@ const ASSUMPTIONS = {
 
 /** @param {string} id @returns {View} */
 export function reportView(id) {
-  return chainView(async () => {
-    /** @type {Violation} */
-    const report = await get(`reports/${id}`);
-    return { report, group: report.triage === "muted" ? await groupOf(report) : undefined };
-  });
-}
-
-/** A report does not name its group. @param {Violation} report @returns {Promise<Group | undefined>} */
-async function groupOf({ rule, settledAt }) {
-  /** @type {Group[]} */
-  const groups = await get("groups", { rule, from: settledAt, to: settledAt });
-  return groups.length === 1 ? groups[0] : undefined;
+  return chainView(async () => ({ report: await get(`reports/${id}`) }));
 }
 
 /** @param {string} id @returns {View} */
@@ -62,14 +52,7 @@ export function suspectView(id) {
   });
 }
 
-/** @param {Error} failure @returns {undefined} */
-function ifAbsent(failure) {
-  if (failure.cause !== 404) {
-    throw failure;
-  }
-}
-
-/** @typedef {{report: Violation, gapId?: string, group?: Group}} Shown a suspect has a gap, and a muted report its group */
+/** @typedef {{report: Violation, gapId?: string}} Shown a suspect has a gap */
 
 /** @param {() => Promise<Shown>} load */
 function chainView(load) {
@@ -77,10 +60,15 @@ function chainView(load) {
   let loadedAt = "";
   /** @type {Shown | undefined} */
   let shown;
+  /** @type {Group | undefined} */
+  let group;
   const exportTrouble = html("p", { class: "finding", role: "alert", hidden: "" });
   const heading = part((/** @type {Shown} */ shown) => drawHeading(shown, exportTrouble));
   const aftermath = aftermathPart();
-  const rule = part((/** @type {Shown} */ { report, group }) => [drawRule(report, group)]);
+  const around = part((/** @type {ReportContext} */ context) => [drawContext(context)]);
+  const rule = part((/** @type {{report: Violation, group?: Group}} */ { report, group }) => [
+    drawRule(report, group),
+  ]);
   const details = part((/** @type {ChainEvent[]} */ events) =>
     events.map((event) => drawEvent(event)),
   );
@@ -94,17 +82,26 @@ function chainView(load) {
   /** @type {View} */
   const view = {
     title: "Report",
-    element: html("div", {}, heading.element, aftermath.element, exportTrouble, body),
+    element: html(
+      "div",
+      {},
+      heading.element,
+      aftermath.element,
+      around.element,
+      exportTrouble,
+      body,
+    ),
     async refresh(status) {
       // One of these changes with each deletion.
       const stored = `${status.reports} ${status.deletedThrough}`;
       if (settled && stored === loadedAt) {
-        await tellAftermath(status);
+        await tellAround(status);
         return;
       }
       shown = await load().catch((failure) => {
         if (failure.cause === 404) {
           heading.element.hidden = aftermath.element.hidden = body.hidden = true;
+          around.element.hidden = true;
         }
         throw failure;
       });
@@ -114,19 +111,31 @@ function chainView(load) {
       heading.element.hidden = body.hidden = false;
       heading.update({ report, gapId });
       aftermath.element.hidden = !lacksLaterEvent(report);
-      rule.update(shown);
+      rule.update({ report, group });
       chain.update(report);
       // A report may still grow for a short while.
       settled = !gapId && millis(status.now) - millis(report.settledAt) > 60_000;
-      await tellAftermath(status);
+      await tellAround(status);
     },
   };
   return view;
 
-  /** @param {Status} status */
-  async function tellAftermath(status) {
-    if (shown && !shown.gapId && lacksLaterEvent(shown.report)) {
-      await aftermath.load(shown.report, status);
+  /** A mute can end, and a link be set, with no change of the report. @param {Status} status */
+  async function tellAround(status) {
+    if (!shown) {
+      return;
+    }
+    const { report, gapId } = shown;
+    /** @type {ReportContext | undefined} */
+    const context = await get(`${gapId ? "suspects" : "reports"}/${report.id}/context`).catch(
+      ifAbsent,
+    );
+    group = context?.group;
+    around.element.hidden = !context;
+    around.update(context ?? { links: [] });
+    rule.update({ report, group });
+    if (!gapId && lacksLaterEvent(report)) {
+      await aftermath.load(report, status);
     }
   }
 }

@@ -4,6 +4,7 @@ import { holder, html, note, part, section, table } from "../dom.js";
 import {
   count,
   millis,
+  pace,
   plural,
   reportsAddress,
   storyAddress,
@@ -13,6 +14,7 @@ import {
 } from "../format.js";
 import { gapsListing, lateMark } from "../gaps.js";
 import { groupMark, triageBadge } from "../marks.js";
+import { drawDeploys, drawVersions } from "./context.js";
 import { storyPart } from "./story.js";
 
 export const PAGE_SIZE = "25";
@@ -46,6 +48,7 @@ export function reportsView(search) {
   const results = part((/** @type {Results} */ found) => [
     search.group && oneGroup(search, REPORTS),
     html("div", {}, drawGroups(found.groups, search, REPORTS)),
+    search.group && found.groups[0] && drawDeploys(found.groups[0]),
     drawList(found, search),
     found.suspects.reports.length > 0 && drawSuspects(found.suspects, search),
     found.gaps.length > 0 && drawGaps(found.gaps),
@@ -255,8 +258,15 @@ export function drawGroups(groups, { page, ...search }, listing) {
       {},
       html("span", { class: "shape" }, ...hops(group).map((hop) => html("span", {}, hop))),
       ...group.matches.map((match) => html("div", { class: "matches" }, match)),
+      drawVersions(group),
     ),
-    html("time", { title: `First seen ${utc(group.first)}` }, utc(group.last)),
+    html(
+      "div",
+      { class: "seen" },
+      html("time", {}, `first ${utc(group.first)}`),
+      html("time", {}, `last ${utc(group.last)}`),
+      group.everyMs !== undefined && html("span", {}, `lately ${pace(group.everyMs)}`),
+    ),
     html("a", { href: listing.chain(group.example), class: "nowrap" }, "Latest chain"),
   ]);
   return (
@@ -264,7 +274,7 @@ export function drawGroups(groups, { page, ...search }, listing) {
     !page &&
     section(
       `${plural(total, listing.noun)} in ${plural(groups.length, "group")}`,
-      table([listing.column, "Rule", "How the chain ends", "Last seen (UTC)", ""], rows),
+      table([listing.column, "Rule", "How the chain ends", "Seen (UTC)", ""], rows),
       groups.length > rows.length && note(`The ${rows.length} largest groups are shown.`),
     )
   );

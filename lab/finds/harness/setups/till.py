@@ -74,9 +74,10 @@ class TillRun(UpCluster):
     def java(self) -> list[str]:
         return ["java", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", self.class_path]
 
-    def shop(self, name: str) -> Shop:
+    def shop(self, name: str, *flags: str, options: str = "") -> Shop:
+        """`flags` are the JVM's, and `options` the agent's, each after a comma."""
         shop = Shop(
-            [*self.java(), self.agent_flag(name), "Shop"],
+            [*self.java(), *flags, self.agent_flag(name) + options, "Shop"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.StoredFindings;
@@ -106,6 +107,27 @@ public final class ApiClient {
 
   public Report report(String id) {
     return read("/api/v1/reports/" + Query.encode(id), Report.class);
+  }
+
+  public ReportContext contextOf(String report) {
+    return read("/api/v1/reports/" + Query.encode(report) + "/context", ReportContext.class);
+  }
+
+  /** The templates of links, and the page's address, by name. */
+  public Map<String, String> links() {
+    Map<String, String> links = new LinkedHashMap<>();
+    read("/api/v1/links", JsonNode.class)
+        .properties()
+        .forEach(it -> links.put(it.getKey(), it.getValue().asText()));
+    return links;
+  }
+
+  public void setLink(String name, String url) {
+    write("/api/v1/links", new Requests.SetLink(name, url));
+  }
+
+  public void removeLink(String name) {
+    write("/api/v1/links/remove", new Requests.Named(name));
   }
 
   /** Every report so far, each once, in its latest version. */

@@ -22,7 +22,8 @@ public final class ApiServer implements AutoCloseable {
     if (credentials == null && !config.listen().getAddress().isLoopbackAddress()) {
       throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
     }
-    Webhooks webhooks = new Webhooks(config.webhooks(), backend);
+    PageAddress page = new PageAddress(backend, credentials != null);
+    Webhooks webhooks = new Webhooks(config.webhooks(), backend, page);
     PageFailover pages = new PageFailover(backend.ledger(), credentials != null);
     Javalin server =
         WebServer.start(
@@ -31,9 +32,12 @@ public final class ApiServer implements AutoCloseable {
             pages::origins,
             routes -> {
               routes.beforeMatched(KnownParameters.ROOT + "*", KnownParameters::require);
-              new ReadRoutes(backend, pages).addTo(routes);
-              new WriteRoutes(backend).addTo(routes, config.webhooks());
-              routes.get("/metrics", http -> Metrics.write(http, backend, webhooks));
+              ReadRoutes reads = new ReadRoutes(backend, pages);
+              reads.addTo(routes);
+              WriteRoutes writes = new WriteRoutes(backend);
+              writes.addTo(routes, config.webhooks());
+              new LinkRoutes(backend.ledger(), page).addTo(routes, reads.turns, writes);
+              routes.get("/metrics", http -> Metrics.write(http, backend, webhooks, page));
             });
     webhooks.start();
     return new ApiServer(server, webhooks);

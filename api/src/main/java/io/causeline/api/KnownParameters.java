@@ -39,6 +39,7 @@ final class KnownParameters {
       case "gaps/{id}", "suspects/{id}" -> List.of("chains");
       case "reports/{id}" -> List.of("format", "outline");
       case "suspects/{id}/chain" -> List.of("outline");
+      case "alerted" -> List.of("rule", "assumed");
       case "trace" ->
           List.of(
               "key", "field", "actor", "since", "from", "to", "why", "after", "limit", "page",

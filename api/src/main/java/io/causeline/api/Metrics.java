@@ -36,7 +36,8 @@ final class Metrics {
 
   private Metrics() {}
 
-  static void write(Context http, Backend backend, Webhooks webhooks) throws IOException {
+  static void write(Context http, Backend backend, Webhooks webhooks, PageAddress page)
+      throws IOException {
     Status status = backend.status();
     Metrics metrics = new Metrics();
     metrics.addCluster(status);
@@ -70,6 +71,8 @@ final class Metrics {
           (double) webhooks.givenUp(),
           Labels.EMPTY);
     }
+    metrics.gauge(
+        "page", "Always 1. Alerts link to this address", 1, Labels.of("url", page.root()));
     metrics.addOpenMatches(status, view.openSince());
 
     MetricSnapshots.Builder all = MetricSnapshots.builder();

@@ -49,6 +49,7 @@ record Notification(
    * @param summary the first report's if the receiver may have values; otherwise its line of text
    * @param ruleText null unless the receiver may have values, since a rule can spell them out
    * @param gap for suspects, the one on which they hang
+   * @param link the first one's address on the web page
    */
   record Group(
       String rule,
@@ -63,7 +64,8 @@ record Notification(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean regressed,
       @Nullable String ruleText,
       @Nullable String gap,
-      List<String> ids) {
+      List<String> ids,
+      String link) {
 
     Group {
       labels = Objects.requireNonNullElse(labels, Map.of());
@@ -71,7 +73,8 @@ record Notification(
     }
   }
 
-  static Notification of(List<News> news, boolean withValues, StoredRules rules) {
+  /** {@code page} is the {@link PageAddress#root}. */
+  static Notification of(List<News> news, boolean withValues, StoredRules rules, String page) {
     Map<Kind, Map<String, News.OfReport>> reports = new LinkedHashMap<>();
     Map<Kind, Map<String, News.OfReport>> suspects = new LinkedHashMap<>();
     List<String> cleared = new ArrayList<>();
@@ -92,9 +95,9 @@ record Notification(
     }
     List<String> lines =
         Stream.of(
-                lines(reports),
+                lines(reports, page),
                 Incident.of(gaps.values()).stream().map(Notification::line),
-                lines(suspects),
+                lines(suspects, page),
                 count("suspects cleared", cleared),
                 count("suspects that became quiet reports", confirmed))
             .flatMap(some -> some)
@@ -104,9 +107,9 @@ record Notification(
     return new Notification(
         VERSION,
         String.join("\n", lines.subList(0, shown)) + rest,
-        groups(reports, withValues, rules),
+        groups(reports, withValues, rules, page),
         List.copyOf(gaps.values()),
-        groups(suspects, withValues, rules),
+        groups(suspects, withValues, rules, page),
         cleared,
         confirmed);
   }
@@ -119,14 +122,26 @@ record Notification(
     byKind.computeIfAbsent(report.kind(), it -> new LinkedHashMap<>()).put(report.id(), report);
   }
 
-  private static Stream<String> lines(Map<Kind, Map<String, News.OfReport>> byKind) {
-    return byKind.entrySet().stream().map(it -> line(it.getKey(), it.getValue().size()));
+  private static Stream<String> lines(Map<Kind, Map<String, News.OfReport>> byKind, String page) {
+    return byKind.entrySet().stream()
+        .map(
+            it ->
+                line(it.getKey(), it.getValue().size())
+                    + " "
+                    + link(it.getValue().values().iterator().next(), page));
+  }
+
+  private static String link(News.OfReport report, String page) {
+    return PageAddress.of(page, report.id(), report.kind().suspected());
   }
 
   private static List<Group> groups(
-      Map<Kind, Map<String, News.OfReport>> byKind, boolean withValues, StoredRules rules) {
+      Map<Kind, Map<String, News.OfReport>> byKind,
+      boolean withValues,
+      StoredRules rules,
+      String page) {
     return byKind.values().stream()
-        .map(it -> group(List.copyOf(it.values()), withValues, rules))
+        .map(it -> group(List.copyOf(it.values()), withValues, rules, page))
         .toList();
   }
 
@@ -143,7 +158,8 @@ record Notification(
         List.of());
   }
 
-  private static Group group(List<News.OfReport> reports, boolean withValues, StoredRules rules) {
+  private static Group group(
+      List<News.OfReport> reports, boolean withValues, StoredRules rules, String page) {
     News.OfReport first = reports.get(0);
     Kind kind = first.kind();
     RuleTags tags = rules.tagsOf(kind.rule());
@@ -160,7 +176,8 @@ record Notification(
         kind.regressed(),
         withValues ? first.ruleText() : null,
         kind.gap(),
-        reports.stream().map(News::id).toList());
+        reports.stream().map(News::id).toList(),
+        link(first, page));
   }
 
   // Chat tools read the text as markup, so it has none of the application's names or values.

@@ -36,7 +36,7 @@ final class ReadRoutes {
 
   private final Backend backend;
   private final PageFailover pages;
-  private final Turns turns = new Turns(8, Duration.ofSeconds(2));
+  final Turns turns = new Turns(8, Duration.ofSeconds(2));
 
   /** A follower is never refused for want of a turn. While it waits, it is sent a sign of life. */
   private final Turns followersTurns = new Turns(4, Duration.ofMillis(400));

@@ -21,6 +21,8 @@ final class Requests {
 
   record AddWebhook(String url) {}
 
+  record SetLink(String name, String url) {}
+
   /** 0 seconds is a mute with no end. */
   record Mute(long seconds, String note) {}
 

@@ -35,6 +35,7 @@ final class Webhook implements Runnable {
 
   private final Receiver receiver;
   private final Backend backend;
+  private final PageAddress page;
   private final LongSupplier nanos;
   private final AtomicLong missed = new AtomicLong();
   private volatile boolean failing;
@@ -69,7 +70,8 @@ final class Webhook implements Runnable {
 
   private volatile boolean hasAside;
 
-  Webhook(Receiver receiver, Backend backend, LongSupplier nanos) {
+  Webhook(Receiver receiver, Backend backend, PageAddress page, LongSupplier nanos) {
+    this.page = page;
     this.receiver = receiver;
     this.backend = backend;
     this.nanos = nanos;
@@ -209,7 +211,8 @@ final class Webhook implements Runnable {
   }
 
   private Notification notification(List<News> news) {
-    return Notification.of(news, receiver.takesValues(), backend.ledger().view().rules());
+    return Notification.of(
+        news, receiver.takesValues(), backend.ledger().view().rules(), page.root());
   }
 
   private void refused(int count, Receiver.Answer answer) {

@@ -21,6 +21,7 @@ final class Webhooks implements AutoCloseable {
   private record Running(Webhook webhook, ScheduledExecutorService thread) {}
 
   private final Backend backend;
+  private final PageAddress page;
   private final Collection<Receiver> configured;
   private final List<Running> running = new ArrayList<>();
   private final Map<StoredWebhook, Running> added = new HashMap<>();
@@ -29,7 +30,8 @@ final class Webhooks implements AutoCloseable {
   /** Prometheus would take a count that falls for one that began again. */
   private long givenUpByRemoved;
 
-  Webhooks(List<URI> receivers, Backend backend) {
+  Webhooks(List<URI> receivers, Backend backend, PageAddress page) {
+    this.page = page;
     this.backend = backend;
     configured = distinct(receivers);
   }
@@ -69,7 +71,7 @@ final class Webhooks implements AutoCloseable {
   private Running run(Receiver receiver) {
     var one =
         new Running(
-            new Webhook(receiver, backend, System::nanoTime),
+            new Webhook(receiver, backend, page, System::nanoTime),
             Executors.newSingleThreadScheduledExecutor());
     running.add(one);
     repeat(one.webhook(), one.thread());

@@ -134,7 +134,7 @@ class AddedWebhooksTest {
     monitor.store(Samples.reports(1, 1, "paid"));
     ledger.deleteReports(List.of(Samples.id(1))).join();
 
-    try (var webhooks = new Webhooks(List.of(), monitor)) {
+    try (var webhooks = new Webhooks(List.of(), monitor, new PageAddress(monitor, false))) {
       webhooks.followLedger();
       ledger.addWebhook(new StoredWebhook("a1", url + "#values", null)).join();
       webhooks.followLedger();

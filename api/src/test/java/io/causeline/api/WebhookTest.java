@@ -123,6 +123,7 @@ class WebhookTest {
         .flatMap(Notification.Group::ids)
         .containsExactly(suspect.id());
     assertThat(taken.get(0).text()).contains("paid, clause 1: 1 suspected under gap lost");
+    assertThat(taken.get(0).suspects().get(0).link()).endsWith("/#/suspects/" + suspect.id());
     assertThat(taken.get(1).cleared()).containsExactly(suspect.id());
     assertThat(bodies).noneMatch(body -> body.contains("ada"));
     assertThat(bodies.get(1)).doesNotContain("suspected");
@@ -138,6 +139,10 @@ class WebhookTest {
         .containsExactly(List.of(), List.of("history", "no outside order"));
     assertThat(taken.get(0).text())
         .contains("assuming history and no outside order", "never matched");
+    for (Notification.Group group : taken.get(0).reports()) {
+      assertThat(group.link()).matches("http://127.0.0.1:\\d+/#/reports/" + group.ids().get(0));
+      assertThat(taken.get(0).text()).contains(group.link());
+    }
   }
 
   @Test
@@ -506,7 +511,7 @@ class WebhookTest {
             Backend.class,
             (self, method, arguments) ->
                 method.getName().equals("ledger") ? ledger : method.invoke(monitor, arguments));
-    webhook = new Webhook(receiver(""), restarted, () -> nanos);
+    webhook = new Webhook(receiver(""), restarted, new PageAddress(restarted, false), () -> nanos);
     run(1);
     blank.set(null);
     monitor.store(Samples.reports(4001, 1, "new"));
@@ -530,7 +535,7 @@ class WebhookTest {
   }
 
   private Webhook newLeader(String fragment) {
-    return new Webhook(receiver(fragment), monitor, () -> nanos);
+    return new Webhook(receiver(fragment), monitor, new PageAddress(monitor, false), () -> nanos);
   }
 
   private void run(int seconds) {

@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       CatalogCommand.class,
       RulesCommand.class,
       WebhooksCommand.class,
+      LinksCommand.class,
       GateCommand.class,
       ReportsCommand.class,
       GroupsCommand.class,

@@ -68,6 +68,9 @@ final class ReportsCommand implements Callable<Integer> {
     ApiClient client = cluster.client();
     if (id != null) {
       print(client.report(id));
+      if (format == null) {
+        Out.lines(GroupsText.of(client.contextOf(id)));
+      }
     } else if (follow) {
       client.follow(
           0,

@@ -35,6 +35,11 @@ abstract class ChangeCommands implements Changes {
   }
 
   @Override
+  public CompletableFuture<Void> setLink(String name, String url) {
+    return make("link " + name, new Command.SetLink(name, url));
+  }
+
+  @Override
   public CompletableFuture<Void> removeWebhook(String id) {
     return make("webhook " + id, new Command.RemoveWebhook(id));
   }

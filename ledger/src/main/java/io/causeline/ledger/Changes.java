@@ -12,6 +12,9 @@ public interface Changes {
   /** How the message ends if a removal must be asked for again, once copies have been made. */
   String MUST_STAY = " must stay until the others have made the copies that are lacking";
 
+  /** The name of the link to the web page itself. */
+  String PAGE = "page";
+
   /** Installs one set's file. Installing its current one again changes nothing. */
   CompletableFuture<StoredRules> editSet(SetEdit edit);
 
@@ -25,6 +28,12 @@ public interface Changes {
   CompletableFuture<Void> addWebhook(StoredWebhook webhook);
 
   CompletableFuture<Void> removeWebhook(String id);
+
+  /**
+   * Keeps a template of links under a name, or the page's own address under {@link #PAGE}. An empty
+   * URL removes it.
+   */
+  CompletableFuture<Void> setLink(String name, String url);
 
   /**
    * Mutes or resolves a group of reports, or with no state takes its mark away.

@@ -5,6 +5,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.wire.Sighting;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -81,6 +82,16 @@ public final class CurrentArchive implements StoredFindings {
   @Override
   public List<Group> groupsOf(ReportSearch search) {
     return query(archive -> archive.groupsOf(search));
+  }
+
+  @Override
+  public Optional<Group> groupOf(String report) {
+    return query(archive -> archive.groupOf(report));
+  }
+
+  @Override
+  public Map<String, String> links() {
+    return query(StoredFindings::links);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.causeline.report.Report;
 import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +31,8 @@ public final class RemoteArchive implements StoredFindings {
     SEARCH,
     SUSPECTS,
     GROUPS,
+    GROUP_OF,
+    LINKS,
     SUSPECT_GROUPS,
     CATALOG,
     VERSIONS,
@@ -70,9 +73,18 @@ public final class RemoteArchive implements StoredFindings {
       @Nullable String refusal,
       List<Sighting> catalog,
       List<SetVersion> versions,
-      List<String> sets) {
+      List<String> sets,
+      Map<String, String> links) {
+    Answer(
+        List<Sighting> catalog,
+        List<SetVersion> versions,
+        List<String> sets,
+        Map<String, String> links) {
+      this(List.of(), null, List.of(), null, catalog, versions, sets, links);
+    }
+
     Answer(List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {
-      this(items, page, groups, refusal, List.of(), List.of(), List.of());
+      this(items, page, groups, refusal, List.of(), List.of(), List.of(), Map.of());
     }
   }
 
@@ -134,6 +146,16 @@ public final class RemoteArchive implements StoredFindings {
   @Override
   public List<Group> groupsOf(ReportSearch search) {
     return ask(Kind.GROUPS, null, 0, 0, search).groups();
+  }
+
+  @Override
+  public Optional<Group> groupOf(String report) {
+    return ask(Kind.GROUP_OF, report, 0, 0, null).groups().stream().findAny();
+  }
+
+  @Override
+  public Map<String, String> links() {
+    return ask(Kind.LINKS, null, 0, 0, null).links();
   }
 
   @Override
@@ -199,20 +221,13 @@ public final class RemoteArchive implements StoredFindings {
               archive.refusedBy(id, asked.sequence(), asked.limit()).stream()
                   .map(change -> new Change<>(change, id))
                   .toList());
-      case CATALOG ->
-          new Answer(List.of(), null, List.of(), null, archive.catalog(), List.of(), List.of());
-      case SETS ->
-          new Answer(
-              List.of(), null, List.of(), null, List.of(), List.of(), archive.setsWithHistory());
+      case CATALOG -> new Answer(archive.catalog(), List.of(), List.of(), Map.of());
+      case SETS -> new Answer(List.of(), List.of(), archive.setsWithHistory(), Map.of());
       case VERSIONS ->
           new Answer(
-              List.of(),
-              null,
-              List.of(),
-              null,
-              List.of(),
-              archive.versionsOf(id, (int) asked.sequence()),
-              List.of());
+              List.of(), archive.versionsOf(id, (int) asked.sequence()), List.of(), Map.of());
+      case LINKS -> new Answer(List.of(), List.of(), List.of(), archive.links());
+      case GROUP_OF -> new Answer(List.of(), null, archive.groupOf(id).stream().toList(), null);
       case SUSPECT_GROUPS ->
           new Answer(
               List.of(), null, archive.suspectGroups(Objects.requireNonNull(asked.search())), null);

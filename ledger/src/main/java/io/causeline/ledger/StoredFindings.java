@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,13 @@ public interface StoredFindings {
   /** The groups of the reports that fit, with only those counted. */
   List<Group> groupsOf(ReportSearch search);
 
-  /** The same for suspects. */
+  /** The whole group that a report is in. */
+  Optional<Group> groupOf(String report);
+
+  /** The templates of links, and the page's address, in the order of their names. */
+  Map<String, String> links();
+
+  /** The same as {@link #groupsOf} for suspects. */
   List<Group> suspectGroups(ReportSearch search);
 
   /** The kinds, messages and fields that agents have seen. */
@@ -150,6 +157,8 @@ public interface StoredFindings {
    * @param first the earliest {@code settledAt}
    * @param example the id of the latest report
    * @param mark null unless it is muted or resolved
+   * @param everyMs the mean time between the whole group's latest reports, unless it has only one
+   * @param versions null unless some node of its reports has a version
    */
   record Group(
       String id,
@@ -161,5 +170,7 @@ public interface StoredFindings {
       Instant first,
       Instant last,
       String example,
-      @Nullable GroupMark mark) {}
+      @Nullable GroupMark mark,
+      @Nullable Long everyMs,
+      @Nullable Versions versions) {}
 }

@@ -151,6 +151,7 @@ public record View(
    * @param outages the latest few times of which they know nothing
    * @param founding whether no monitor has ever taken agents
    * @param skipped the positions that no reader can have had from this feed
+   * @param page the address under which people open the web page, if the operator has given one
    */
   public record Storage(
       List<String> lowMonitors,
@@ -167,7 +168,8 @@ public record View(
       List<Outage> outages,
       boolean founding,
       SkippedPositions skipped,
-      AgentNotes agentNotes) {
+      AgentNotes agentNotes,
+      @Nullable String page) {
     public static final Storage ROOMY =
         new Storage(
             List.of(),
@@ -184,7 +186,8 @@ public record View(
             List.of(),
             /* founding= */ false,
             SkippedPositions.NONE,
-            AgentNotes.NONE);
+            AgentNotes.NONE,
+            null);
 
     public Storage {
       agentNotes = Objects.requireNonNullElse(agentNotes, AgentNotes.NONE);

@@ -1,6 +1,7 @@
 package io.causeline.report;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param counts by rule name, to be added: the patterns that have matched, and the errors
  * @param totals by partition, its triggers and verdicts
  * @param violated like the reports, they go to the ledger apart from the rest
+ * @param held for each clause and version, an example now and then
  */
 public record Findings(
     List<Report> reports,
@@ -22,11 +24,26 @@ public record Findings(
     Map<String, RuleCounts> counts,
     OpenSince openSince,
     Map<Integer, Totals> totals,
-    @JsonIgnore List<ViolatedTrigger> violated) {
+    @JsonIgnore List<ViolatedTrigger> violated,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<HeldTrigger> held) {
   /** An entry that an earlier release wrote has no totals. */
   public Findings {
     totals = totals == null ? Map.of() : totals;
     violated = violated == null ? List.of() : violated;
+    held = held == null ? List.of() : held;
+  }
+
+  /** Findings that name no held trigger. */
+  public Findings(
+      List<Report> reports,
+      List<Gap> gaps,
+      List<String> cleared,
+      Map<Integer, Long> checkedThrough,
+      Map<String, RuleCounts> counts,
+      OpenSince openSince,
+      Map<Integer, Totals> totals,
+      List<ViolatedTrigger> violated) {
+    this(reports, gaps, cleared, checkedThrough, counts, openSince, totals, violated, List.of());
   }
 
   /** Findings that name no violated trigger. */
@@ -58,7 +75,15 @@ public record Findings(
    */
   public Findings with(List<Report> otherReports, List<Gap> otherGaps, List<String> otherCleared) {
     return new Findings(
-        otherReports, otherGaps, otherCleared, checkedThrough, counts, openSince, totals);
+        otherReports,
+        otherGaps,
+        otherCleared,
+        checkedThrough,
+        counts,
+        openSince,
+        totals,
+        List.of(),
+        held);
   }
 
   /** Findings that say nothing of open matches. */

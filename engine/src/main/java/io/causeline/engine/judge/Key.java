@@ -170,6 +170,11 @@ final class Key {
     return Stamp.node(row.id(cell));
   }
 
+  void noteHeld(Check check, int use) {
+    int cell = row.cellOf(use);
+    scope.output.held.note(check, node(cell), row.clock(cell));
+  }
+
   Graph graph() {
     if (graph == null) {
       graph = graphs.make(coverage, moment);

@@ -16,6 +16,7 @@ public final class Output {
   public final List<Unjudged> unjudged = new ArrayList<>();
   public final List<String> cleared = new ArrayList<>();
   public final Counts counts = new Counts();
+  public final HeldSamples held = new HeldSamples();
 
   /** All that its pass has ever left unchecked. */
   public final UncheckedTimes left = new UncheckedTimes();

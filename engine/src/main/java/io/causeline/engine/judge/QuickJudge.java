@@ -251,6 +251,7 @@ final class QuickJudge {
   long hold(Check check, int use, long settledAt) {
     confirm(check, use);
     key.scope.output.counts.add(settledAt, check, Counts.Kind.HELD, 1);
+    key.noteHeld(check, use);
     return TriggerLifecycle.DONE;
   }
 

@@ -365,6 +365,7 @@ final class TriggerLifecycle {
     TriggerState state = TriggerState.of(row.use(use));
     if (state == TriggerState.OPEN) {
       count(settledAt, check, Counts.Kind.HELD);
+      key.noteHeld(check, use);
     } else if (state == TriggerState.UNCHECKED && outcomes.hasHeld()) {
       key.scope.output.counts.decideUnchecked(settledAt, check, Counts.Kind.HELD);
     }

@@ -30,6 +30,7 @@ final class Collector {
   private final Questions questions;
   private final LateChecking lateChecking;
   private final LateProof lateProof;
+  private final HeldVersions heldVersions;
 
   /**
    * Readers have been told that every violation which was settled by then has a report or a gap.
@@ -52,6 +53,7 @@ final class Collector {
     this.questions = questions;
     this.lateChecking = lateChecking;
     this.lateProof = lateProof;
+    heldVersions = new HeldVersions(plan);
   }
 
   /** {@code latestTold} is a {@code checkedThrough} that may be later than the situation's. */
@@ -113,7 +115,8 @@ final class Collector {
         tally.take(),
         openSince,
         totals,
-        violated);
+        violated,
+        heldVersions.take(all, situation));
   }
 
   private long covered(Partition partition) {

@@ -5,7 +5,6 @@ import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.store.Layout.StoredGap;
-import io.causeline.ledger.store.Layout.StoredGroup;
 import io.causeline.ledger.store.Layout.StoredReport;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -18,8 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -151,90 +148,24 @@ final class ArchiveReader implements StoredFindings {
   }
 
   @Override
-  public List<Group> groupsOf(ReportSearch given) {
-    ReportSearch search = reportIndexes().withWholeGroup(given);
-    List<Group> groups = new ArrayList<>();
-    if (search.isNarrow()) {
-      groups.addAll(count(search, this::groupAt));
-    } else {
-      reading.ascend(
-          Layout.GROUPS,
-          "",
-          (id, json) -> {
-            groups.addAll(count(search, id, Codec.read(json, StoredGroup.class)));
-            return true;
-          });
-    }
-    groups.sort(Comparator.comparingLong(Group::count).reversed());
-    return groups;
+  public List<Group> groupsOf(ReportSearch search) {
+    return new GroupReader(reading, reportIndexes()).ofReports(search);
   }
 
-  /** A group's own index spares the reading of its reports. */
-  private List<Group> count(ReportSearch search, String id, StoredGroup stored) {
-    if ((search.rule() != null && !search.rule().equals(stored.rule()))
-        || (search.group() != null && !search.group().equals(id))) {
-      return List.of();
-    }
-    return search.from() == null && search.to() == null
-        ? List.of(wholeGroup(id, stored))
-        : count(new ReportSearch(null, null, null, id, search.from(), search.to()), place -> id);
-  }
-
-  private List<Group> count(ReportSearch search, Function<String, String> groupOf) {
-    return count(
-        reportIndexes(),
-        search,
-        groupOf,
-        (id, place) -> Objects.requireNonNull(reading.get(Layout.GROUPS + id, StoredGroup.class)));
-  }
-
-  /** Suspects come and go, so no count of them is stored. Their groups' indexes are read. */
   @Override
-  public List<Group> suspectGroups(ReportSearch given) {
-    SearchIndexes indexes = suspectIndexes();
-    ReportSearch search = indexes.withWholeGroup(given);
-    BiFunction<String, String, StoredGroup> describe =
-        (id, place) -> StoredGroup.emptyLike(indexes.at(place));
-    List<Group> groups = new ArrayList<>();
-    if (search.isNarrow()) {
-      groups.addAll(
-          count(indexes, search, place -> suspects.groupOf(Layout.idAt(place)), describe));
-    } else {
-      for (String id : search.group() != null ? List.of(search.group()) : indexes.groupIds()) {
-        groups.addAll(count(indexes, search.inGroup(id), place -> id, describe));
-      }
-    }
-    groups.sort(Comparator.comparingLong(Group::count).reversed());
-    return groups;
+  public Optional<Group> groupOf(String report) {
+    return stored(report)
+        .flatMap(it -> groupsOf(ReportSearch.ALL.inGroup(it.group())).stream().findAny());
   }
 
-  /** {@code describe} is given a group's id, and the place of its latest member. */
-  private List<Group> count(
-      SearchIndexes indexes,
-      ReportSearch search,
-      Function<String, String> groupOf,
-      BiFunction<String, String, StoredGroup> describe) {
-    record Tally(long count, String first, String last) {}
-    Map<String, Tally> tallies = new TreeMap<>();
-    indexes.forEachPlace(
-        search.fromTheEarliest(),
-        place ->
-            tallies.merge(
-                groupOf.apply(place),
-                new Tally(1, place, place),
-                (old, next) -> new Tally(old.count + 1, old.first, next.last)));
-    List<Group> groups = new ArrayList<>();
-    tallies.forEach(
-        (id, tally) ->
-            groups.add(
-                group(id, describe.apply(id, tally.last), tally.count, tally.first, tally.last)));
-    return groups;
+  @Override
+  public List<Group> suspectGroups(ReportSearch search) {
+    return new GroupReader(reading, suspectIndexes()).ofSuspects(search, suspects);
   }
 
-  private String groupAt(String place) {
-    return Objects.requireNonNull(
-            reading.get(Layout.report(Layout.idAt(place)), StoredReport.class))
-        .group();
+  @Override
+  public Map<String, String> links() {
+    return StoredLinks.read(reading);
   }
 
   @Override
@@ -286,38 +217,6 @@ final class ArchiveReader implements StoredFindings {
       keys.addAll(Objects.requireNonNull(reading.get(at, Layout.KeyList.class)).keys());
     }
     return keys.isEmpty() ? stored.trusted() : stored.trusted().withKeys(List.copyOf(keys));
-  }
-
-  private Group wholeGroup(String id, StoredGroup stored) {
-    List<String> ends = new ArrayList<>();
-    reading.ascend(Layout.byGroup(id), "", (place, none) -> !ends.add(place));
-    reading.descend(Layout.byGroup(id), Database.LAST, (place, none) -> !ends.add(place));
-    return group(id, stored, stored.count(), ends.get(0), ends.get(1));
-  }
-
-  private Group group(String id, StoredGroup stored, long count, String first, String last) {
-    GroupMarks marks = GroupMarks.of(stored.rule(), reading);
-    StoredGroup described =
-        marks.all().isEmpty()
-            ? stored
-            : stored(Layout.idAt(last))
-                .map(it -> marks.described(stored, it.asPacked()))
-                .orElse(stored);
-    return new Group(
-        id,
-        stored.rule(),
-        stored.clause(),
-        stored.shape(),
-        Objects.requireNonNullElse(stored.matches(), List.of()),
-        count,
-        Layout.timeAt(first),
-        Layout.timeAt(last),
-        Layout.idAt(last),
-        marks.shown(described, this::now));
-  }
-
-  private long now() {
-    return Objects.requireNonNull(reading.get(Layout.HEAD, Head.class)).time;
   }
 
   /** The next changes in one index, not yet loaded. */

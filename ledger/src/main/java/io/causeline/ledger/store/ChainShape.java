@@ -94,7 +94,7 @@ final class ChainShape {
   }
 
   /** Old reports have no fingerprint. Once they are deleted, only the clause's number is known. */
-  private static boolean isSameClause(Layout.StoredGroup one, Layout.StoredGroup other) {
+  static boolean isSameClause(Layout.StoredGroup one, Layout.StoredGroup other) {
     if (one.fingerprint() != null && other.fingerprint() != null) {
       return one.fingerprint().equals(other.fingerprint());
     }

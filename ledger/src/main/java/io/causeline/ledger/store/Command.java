@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.EditSet.class),
   @JsonSubTypes.Type(Command.AddWebhook.class),
   @JsonSubTypes.Type(Command.RemoveWebhook.class),
+  @JsonSubTypes.Type(Command.SetLink.class),
   @JsonSubTypes.Type(Command.MarkGroup.class),
   @JsonSubTypes.Type(Command.SwitchRule.class),
   @JsonSubTypes.Type(Command.SwitchNode.class),
@@ -152,6 +153,9 @@ public sealed interface Command {
   record AddWebhook(StoredWebhook webhook) implements Command {}
 
   record RemoveWebhook(String id) implements Command {}
+
+  /** As {@link Changes#setLink}. */
+  record SetLink(String name, String url) implements Command {}
 
   /** As {@link Changes#markGroup}. */
   record MarkGroup(String group, GroupMark.@Nullable State state, long seconds, String note)

@@ -20,6 +20,7 @@ final class FindingsWriter {
     findings.reports().stream().map(PackedReport::of).forEach(reports::add);
     findings.gaps().forEach(gaps::add);
     findings.cleared().forEach(gaps::clear);
+    findings.held().forEach(trigger -> DeployCounts.noteHeld(trigger, writing));
     CountWriter.add(findings, rules, head, writing);
     OpenSince open =
         OldEntries.reopensMatches(head.entryFormat)

@@ -136,6 +136,9 @@ public final class Head implements Cloneable {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   long wallClocksAheadMs;
 
+  /** The page's address among the {@link StoredLinks}, for readers that cannot wait. */
+  @Nullable String page;
+
   Membership membership = Membership.NONE;
   List<String> workers = List.of();
 
@@ -219,7 +222,7 @@ public final class Head implements Cloneable {
     return Math.max(Collections.min(checkedThrough), cursors.getOrDefault(View.FLAGGED, 0L));
   }
 
-  private Deletions knownDeletions() {
+  Deletions knownDeletions() {
     return deletions == null ? Deletions.ofUnknownRules(deletedThrough) : deletions;
   }
 
@@ -249,6 +252,7 @@ public final class Head implements Cloneable {
         outages,
         founding,
         skipped,
-        agentNotes);
+        agentNotes,
+        page);
   }
 }

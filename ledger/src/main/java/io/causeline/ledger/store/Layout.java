@@ -22,6 +22,7 @@ public final class Layout {
   static final String HEAD = "head";
   static final String RULES = "rules";
   static final String WEBHOOKS = "webhooks";
+  static final String LINKS = "links";
   static final String RECENT_CHANGES = "recent-changes";
   static final String DELETION_ROUNDS = "deletion-rounds";
   static final String NODES = "node/";
@@ -286,6 +287,16 @@ public final class Layout {
 
   static String violatedList(long number) {
     return "violated-list/" + sortable(number);
+  }
+
+  /** Begins the rows of a rule's {@link DeployCounts.Count}s. */
+  static String deploysOf(String rule) {
+    return prefix("deploys/", rule);
+  }
+
+  /** The versions on which a clause has held, as {@link DeployCounts} keeps them. */
+  static String heldOf(String rule, String fingerprint) {
+    return prefix("held/", rule) + fingerprint;
   }
 
   static String byRule(String rule) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys the values of its bindings, as text
  * @param actors those of its chain
  * @param traces the ids of its chain's traces
+ * @param deploys the versions of its chain's nodes
  * @param assumes whether it takes so much on trust that it does not page
  * @param assumesLittle whether it takes something on trust, and still pages
  * @param jsonBytes the size of its JSON
@@ -38,6 +39,7 @@ record PackedReport(
     List<String> keys,
     List<String> actors,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> traces,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DeployCounts.Part> deploys,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean assumes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean assumesLittle,
     int jsonBytes,
@@ -47,6 +49,7 @@ record PackedReport(
 
   PackedReport {
     traces = Objects.requireNonNullElse(traces, List.of());
+    deploys = Objects.requireNonNullElse(deploys, List.of());
   }
 
   static PackedReport of(Report report) {
@@ -61,6 +64,7 @@ record PackedReport(
         report.bindings().values().stream().map(String::valueOf).distinct().toList(),
         report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
         Trace.of(report.events()).stream().map(Trace::id).toList(),
+        DeployCounts.partsOf(report),
         !report.pages(),
         report.pages() && !report.assumptions().isEmpty(),
         json.length,

@@ -113,6 +113,7 @@ final class ReportWriter {
       CountWriter.addReport(report, /* quiet= */ false, head);
     }
     store(report, old.acknowledgedMicros(), next);
+    DeployCounts.count(old, -1, writing);
   }
 
   /** Gives the number that existed. */
@@ -133,6 +134,7 @@ final class ReportWriter {
     }
     writing.delete(Layout.report(id));
     furtherKeys.delete(id);
+    DeployCounts.count(old, -1, writing);
     writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
     Layout.indexKeys(old).forEach(writing::delete);
     leaveGroup(old);
@@ -192,6 +194,7 @@ final class ReportWriter {
     writing.put(Layout.report(report.id()), stored);
     writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
     Layout.indexKeys(stored).forEach(writing::mark);
+    DeployCounts.count(stored, 1, writing);
     head.reportBytes += stored.diskBytes();
   }
 }

@@ -36,6 +36,11 @@ public final class Roster {
         });
   }
 
+  /** For a reader, which has no roster in memory. */
+  static List<NodeState> read(Database.Reading stored) {
+    return new Roster(stored, (before, after, writing) -> {}).list();
+  }
+
   int register(Command.RegisterNode node, Head head, Database.Writing writing) {
     Integer known = idByRun.get(node.run());
     if (known != null) {

@@ -219,6 +219,8 @@ public final class State {
       GroupMarks.mark(wish, rules.current(), head, writing);
       // A reader who watches the position, as the web page does, then asks for the groups again.
       head.sequence++;
+    } else if (command instanceof Command.SetLink link) {
+      StoredLinks.set(link, head, writing);
     } else if (command instanceof Command.AddWebhook add) {
       keep(webhooks.with(add.webhook()), writing);
     } else if (command instanceof Command.RemoveWebhook remove) {

@@ -10,6 +10,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Series;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.HeldTrigger;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
@@ -69,6 +70,7 @@ final class FindingsQueue {
   private final HeapPool.Share share;
   private final Map<List<Object>, Report> reports = new LinkedHashMap<>();
   private final List<ViolatedTrigger> violated = new ArrayList<>();
+  private final List<HeldTrigger> held = new ArrayList<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final List<String> cleared = new ArrayList<>();
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
@@ -126,6 +128,7 @@ final class FindingsQueue {
       unsentBytes += bytes(gaps.merge(gap.id(), gap, Gap::mergedWith));
     }
     violated.addAll(findings.violated());
+    held.addAll(findings.held());
     cleared.addAll(findings.cleared());
     openSince = openSince.then(findings.openSince());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
@@ -256,7 +259,9 @@ final class FindingsQueue {
             Map.copyOf(counts),
             openSince,
             Map.copyOf(totals),
-            List.copyOf(violated));
+            List.copyOf(violated),
+            List.copyOf(held));
+    held.clear();
     violated.clear();
     reports.clear();
     gaps.clear();

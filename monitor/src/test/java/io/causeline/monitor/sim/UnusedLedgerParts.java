@@ -54,6 +54,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> setLink(String name, String url) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Void> addWebhook(StoredWebhook webhook) {
     throw new UnsupportedOperationException();
   }
