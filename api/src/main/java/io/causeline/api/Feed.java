@@ -109,10 +109,6 @@ final class Feed {
             .toList());
   }
 
-  Page reports(int limit) {
-    return page(read(proven::reportsAfter, limit));
-  }
-
   Page gaps(int limit) {
     return page(read(proven::gapsAfter, limit));
   }

@@ -20,6 +20,7 @@ import io.javalin.http.Context;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -260,7 +261,12 @@ final class ReadRoutes {
 
   private void reportChanges(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
-    answer(http, feed(http, after(http)).reports(limit));
+    Feed feed = feed(http, after(http)).giving(Set.of(StoredFindings.Written.Kind.REPORT));
+    if (Query.flag(http, "chains", true)) {
+      http.contentType("application/json").result(bytes(feed.json(limit)));
+    } else {
+      answer(http, feed.changes(limit));
+    }
   }
 
   private void stream(Context http) throws Exception {

@@ -59,8 +59,9 @@ final class Coverage {
       } else if (gap.nodes() != null) {
         gap.nodes().forEach(node -> file(onNodes, node, span));
       } else if (gap.beforeJoining()) {
+        // The log does not say when a node joined. One that ran before an outage could have.
         IntStream.range(0, run.nodes.size())
-            .filter(node -> !ranBefore(node, span.from))
+            .filter(node -> run.firstTime(node) >= span.from)
             .forEach(node -> file(onNodes, run.nodes.get(node).name(), span));
       } else {
         Objects.requireNonNullElse(gap.keyRanges(), ALL_RANGES)
@@ -70,12 +71,6 @@ final class Coverage {
     keyed.forEach((variables, byValues) -> byKey.put(variables, trees(byValues)));
     byNode = trees(onNodes);
     byRange = trees(inRanges);
-  }
-
-  /** The log does not say when a node joined. One that ran before an outage could have. */
-  private boolean ranBefore(int node, long time) {
-    return IntStream.range(run.nodeFirst[node], run.nodeFirst[node + 1])
-        .anyMatch(event -> run.time(event) < time);
   }
 
   /** When a gap that covers the trigger was first seen, or {@link Window#NEVER} if none does. */

@@ -107,19 +107,25 @@ final class Lives {
    * the send's time lets searches stop at a time without missing a path.
    */
   private void alignTimes() {
-    Ranges.map(
-            run.size,
-            (from, to) -> {
-              var late = new IntArrayList();
-              for (int event = from; event < to; event++) {
-                int cause = run.opens(event) ? run.link[event] : Run.NONE;
-                if (cause != Run.NONE && run.time(cause) > run.time(event)) {
-                  late.add(cause);
-                }
-              }
-              return late;
-            })
-        .forEach(this::pushTimesForward);
+    if (run.hasAtomicTimes()) {
+      Ranges.forEach(run.size, this::alignTimes);
+    } else {
+      alignTimes(0, run.size);
+    }
+  }
+
+  /**
+   * Whoever moves an event also moves what follows it, so the order of the work changes nothing.
+   */
+  private void alignTimes(int from, int to) {
+    var late = new IntArrayList();
+    for (int event = from; event < to; event++) {
+      int cause = run.opens(event) ? run.link[event] : Run.NONE;
+      if (cause != Run.NONE && run.time(cause) > run.time(event)) {
+        late.add(cause);
+        pushTimesForward(late);
+      }
+    }
   }
 
   private void pushTimesForward(IntArrayList pending) {
@@ -127,8 +133,7 @@ final class Lives {
       int event = pending.popInt();
       IntConsumer raise =
           later -> {
-            if (run.time(later) < run.time(event)) {
-              run.setTime(later, run.time(event));
+            if (run.raiseTime(later, run.time(event))) {
               pending.push(later);
             }
           };

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
@@ -14,8 +15,12 @@ import java.util.function.IntPredicate;
  * lanes with one event each, since a lane is in order. They are related if the two meet in a lane,
  * and unrelated if either runs out between the events' times.
  *
- * <p>A search through a backlog can reach millions of lanes, and such searches come in clusters. So
- * those that outgrow their thread's part of the heap go on one at a time.
+ * <p>Most searches end within a few turns, along messages. The others go on in order of time, the
+ * future forwards and the past backwards, and are over when the two have passed each other. Both
+ * grow exponentially, so each then covers a small part of what it would between the events' times.
+ *
+ * <p>A search through a backlog can still reach millions of lanes, and such searches come in
+ * clusters. So those that outgrow their thread's part of the heap go on one at a time.
  */
 final class Order {
   static final IntPredicate ANY_LANE = lane -> true;
@@ -24,7 +29,9 @@ final class Order {
   private static final double HEAP_SHARE = 0.08;
 
   /** For a lane or a stretch, in a table that has just grown. */
-  private static final int BYTES_PER_ENTRY = 24;
+  private static final int BYTES_PER_ENTRY = 32;
+
+  private static final int TURNS_ALONG_MESSAGES = 256;
 
   private static final long ENTRIES_PER_THREAD =
       (long) (HEAP_SHARE * Runtime.getRuntime().maxMemory())
@@ -35,6 +42,7 @@ final class Order {
   private final Run run;
   private final Horizons horizons;
   private final long entriesOfItsOwn;
+  private final int turnsAlongMessages;
   private final Future future = new Future();
   private final Past past = new Past();
   private IntPredicate passable = ANY_LANE;
@@ -53,10 +61,11 @@ final class Order {
   }
 
   Order(Run run, Horizons horizons) {
-    this(run, horizons, ENTRIES_PER_THREAD);
+    this(run, horizons, ENTRIES_PER_THREAD, TURNS_ALONG_MESSAGES);
   }
 
-  Order(Run run, Horizons horizons, long entriesOfItsOwn) {
+  Order(Run run, Horizons horizons, long entriesOfItsOwn, int turnsAlongMessages) {
+    this.turnsAlongMessages = turnsAlongMessages;
     this.entriesOfItsOwn = entriesOfItsOwn;
     this.run = run;
     this.horizons = horizons;
@@ -100,7 +109,7 @@ final class Order {
 
   /** Ends the search and frees its memory, unless it first needs more entries than these. */
   private boolean finishWithin(long entries) {
-    while (future.grow() && past.grow() && !met) {
+    while (future.grow() && past.grow() && !met && !havePassedEachOther()) {
       if (--stepsLeft < 0) {
         future.reset();
         past.reset();
@@ -113,6 +122,16 @@ final class Order {
     future.reset();
     past.reset();
     return true;
+  }
+
+  /**
+   * The future is whole up to its next time, and the past from its own on. Once those overlap, the
+   * first event of any path at or after the future's next time is in both, and they would have met.
+   */
+  private boolean havePassedEachOther() {
+    Stretch forwards = future.byTime.peek();
+    Stretch backwards = past.byTime.peek();
+    return forwards != null && backwards != null && forwards.rank > -backwards.rank;
   }
 
   boolean causes(int cause, int effect, IntPredicate lanes) {
@@ -130,6 +149,14 @@ final class Order {
       run.forEachCause(pending.popInt(), visit);
     }
     return seen.contains(cause);
+  }
+
+  /** The lower its rank, the sooner it is scanned. */
+  private record Stretch(long rank, int from, int limit) implements Comparable<Stretch> {
+    @Override
+    public int compareTo(Stretch other) {
+      return Long.compare(rank, other.rank);
+    }
   }
 
   /** Stretches of lanes that are still to be scanned, first in, first out. */
@@ -166,19 +193,26 @@ final class Order {
     }
   }
 
-  /** One side of a search. It follows messages before it goes on to an actor's other steps. */
-  private abstract static class Side implements IntConsumer {
+  /** One side of a search. At first it follows messages before an actor's other steps. */
+  private abstract class Side implements IntConsumer {
     private static final int SMALL = 24;
     private static final int MESSAGES_IN_A_ROW = 16;
 
     final Stretches byMessage = new Stretches();
     final Stretches byActor = new Stretches();
+
+    /** It takes all stretches over after the first turns, and is empty until then. */
+    PriorityQueue<Stretch> byTime = new PriorityQueue<>();
+
     Int2IntOpenHashMap reached = new Int2IntOpenHashMap(SMALL);
     private int turn;
 
     void reset() {
       if (reached.size() > SMALL) {
         reached = new Int2IntOpenHashMap(SMALL);
+      }
+      if (turn > turnsAlongMessages) {
+        byTime = new PriorityQueue<>();
       }
       reached.clear();
       byMessage.clear();
@@ -187,11 +221,36 @@ final class Order {
     }
 
     long entries() {
-      return (long) reached.size() + byMessage.size() + byActor.size();
+      return (long) reached.size() + byMessage.size() + byActor.size() + byTime.size();
     }
 
     boolean grow() {
-      boolean actorsTurn = ++turn % MESSAGES_IN_A_ROW == 0 && !byActor.isEmpty();
+      return ++turn > turnsAlongMessages ? growByTime() : growAlongMessages();
+    }
+
+    private boolean growByTime() {
+      rank(byMessage);
+      rank(byActor);
+      Stretch next = byTime.poll();
+      if (next == null) {
+        return false;
+      }
+      scanStep(next.from, next.limit);
+      rank(byMessage);
+      rank(byActor);
+      return true;
+    }
+
+    private void rank(Stretches some) {
+      while (!some.isEmpty()) {
+        long stretch = some.take();
+        int from = Pairs.left(stretch);
+        byTime.add(new Stretch(rankOf(run.time(from)), from, (int) stretch));
+      }
+    }
+
+    private boolean growAlongMessages() {
+      boolean actorsTurn = turn % MESSAGES_IN_A_ROW == 0 && !byActor.isEmpty();
       Stretches next = actorsTurn || byMessage.isEmpty() ? byActor : byMessage;
       if (next.isEmpty()) {
         return false;
@@ -200,6 +259,8 @@ final class Order {
       scanStep(Pairs.left(stretch), (int) stretch);
       return true;
     }
+
+    abstract long rankOf(long micros);
 
     abstract void scanStep(int from, int limit);
   }
@@ -217,6 +278,11 @@ final class Order {
         reached.put(lane, event);
         byMessage.add(event, limit);
       }
+    }
+
+    @Override
+    long rankOf(long micros) {
+      return micros;
     }
 
     @Override
@@ -244,6 +310,11 @@ final class Order {
         reached.put(lane, event);
         byMessage.add(event, lowest);
       }
+    }
+
+    @Override
+    long rankOf(long micros) {
+      return -micros;
     }
 
     @Override

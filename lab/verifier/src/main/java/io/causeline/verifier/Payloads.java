@@ -59,7 +59,7 @@ final class Payloads {
     Arrays.parallelPrefix(blockStarts, Long::sum);
     long size = blockStarts[blockStarts.length - 1];
     pages = new byte[(int) (size >>> PAGE_BITS) + 1][];
-    Arrays.setAll(
+    Arrays.parallelSetAll(
         pages, page -> new byte[(int) Math.min(PAGE_SIZE, size - ((long) page << PAGE_BITS))]);
   }
 

@@ -6,10 +6,14 @@ import io.causeline.truth.NodeLog;
 import io.causeline.truth.Schema;
 import io.causeline.truth.Surroundings;
 import io.causeline.truth.WitnessedLoss;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * A whole run as a graph, in columns of 10 bytes an event.
@@ -24,6 +28,7 @@ final class Run {
   static final char MORE_EFFECTS = 1 << 10;
   static final char HAND_OVER = 1 << 11;
   static final int KIND_SHIFT = 12;
+  static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final EventKind[] KINDS = EventKind.values();
   static final int SHAPES = shape(KINDS.length, 0);
   private static final int SENDS = setOf(EventKind.SEND, EventKind.ROOT);
@@ -44,6 +49,8 @@ final class Run {
   final long[] nodeEnd;
 
   final AtomicLongArray lastUnlogged;
+
+  private final Map<Integer, Long> firstTimes = new ConcurrentHashMap<>();
 
   final long startMicros;
   final long endMicros;
@@ -91,9 +98,11 @@ final class Run {
     startMicros = start;
     endMicros = end;
     clockErrorMicros = clockError;
+    // The first touch of a gigabyte takes seconds on some virtual machines.
+    List<int[]> columns = Cores.map(size, 2, any -> new int[size]);
     traits = new char[size];
-    link = new int[size];
-    timeLow = new int[size];
+    link = columns.get(0);
+    timeLow = columns.get(1);
     timeHigh = new int[(end - start) >>> Integer.SIZE == 0 ? 0 : size];
     laneFirst = new int[lanes + 1];
     laneOwner = new int[lanes];
@@ -126,6 +135,28 @@ final class Run {
     timeLow[event] = (int) (micros - startMicros);
     if (timeHigh.length > 0) {
       timeHigh[event] = (int) ((micros - startMicros) >>> Integer.SIZE);
+    }
+  }
+
+  /** Whether several threads may {@link #raiseTime} at once. */
+  boolean hasAtomicTimes() {
+    return timeHigh.length == 0;
+  }
+
+  /** Moves an event to a time, if that is later than its own. */
+  boolean raiseTime(int event, long micros) {
+    if (!hasAtomicTimes()) {
+      boolean isLater = time(event) < micros;
+      setTime(event, Math.max(time(event), micros));
+      return isLater;
+    }
+    while (true) {
+      int low = (int) INTS.getVolatile(timeLow, event);
+      if (Integer.toUnsignedLong(low) >= micros - startMicros) {
+        return false;
+      } else if (INTS.compareAndSet(timeLow, event, low, (int) (micros - startMicros))) {
+        return true;
+      }
     }
   }
 
@@ -178,6 +209,17 @@ final class Run {
 
   int node(int event) {
     return Ranges.first(0, nodes.size(), node -> nodeFirst[node + 1] > event);
+  }
+
+  /** The time of a node's first event. */
+  long firstTime(int node) {
+    return firstTimes.computeIfAbsent(
+        node,
+        any ->
+            IntStream.range(nodeFirst[node], nodeFirst[node + 1])
+                .mapToLong(this::time)
+                .min()
+                .orElse(Long.MAX_VALUE));
   }
 
   String nodeName(int event) {

@@ -9,8 +9,6 @@ import io.causeline.truth.TruthLog;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,7 +18,6 @@ import java.util.stream.IntStream;
  * size the lanes, to number the events, to link them, and to take their times and fields.
  */
 final class RunLoader {
-  private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int EVENTS_MAX = Integer.MAX_VALUE - 64;
   private static final int HEAP_BYTES_PER_EVENT = 16;
 
@@ -240,7 +237,7 @@ final class RunLoader {
       if (run.isSend(cause) && kind != EventKind.START) {
         run.traits[event] = (char) (kind.ordinal() << Run.KIND_SHIFT | run.type(cause));
       }
-      if (!run.isSend(cause) || !INTS.compareAndSet(run.link, cause, Run.NONE, event)) {
+      if (!run.isSend(cause) || !Run.INTS.compareAndSet(run.link, cause, Run.NONE, event)) {
         more.add(Pairs.pack(cause, event));
       }
     }

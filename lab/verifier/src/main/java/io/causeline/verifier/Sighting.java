@@ -1,10 +1,11 @@
 package io.causeline.verifier;
 
-import com.fasterxml.jackson.databind.MappingIterator;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Sighting(
     long at, @Nullable Report report, @Nullable Gap gap, @Nullable Long clusterAhead) {
+  /** A file is parsed in parts of this size, on all cores. */
+  static final int PART_BYTES = 1 << 20;
+
   static final String PREFIX = "seen-";
   static final String SUFFIX = ".v1.jsonl";
 
@@ -45,19 +49,29 @@ public record Sighting(
     List<Sighting> sightings = new ArrayList<>();
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.filter(each -> each.toString().endsWith(SUFFIX)).toList()) {
-        try (MappingIterator<Sighting> lines =
-            Json.MAPPER.readerFor(Sighting.class).readValues(file.toFile())) {
-          while (lines.hasNextValue()) {
-            sightings.add(lines.nextValue().compacted(compactor));
-          }
-        } catch (IOException unreadable) {
-          if (endsWithWholeLine(file)) {
-            throw unreadable;
-          }
-        }
+        long size = Files.size(file);
+        Cores.map((int) (size / PART_BYTES) + 1, part -> read(file, part, size, compactor))
+            .forEach(sightings::addAll);
       }
+    } catch (UncheckedIOException unreadable) {
+      throw unreadable.getCause();
     }
     return sightings;
+  }
+
+  /** The whole lines that end in one part of a file's first {@code size} bytes. */
+  private static List<Sighting> read(Path file, long part, long size, Compactor compactor) {
+    try (var in = new RandomAccessFile(file.toFile(), "r")) {
+      long from = lineStart(in, part * PART_BYTES);
+      byte[] json = new byte[(int) (lineStart(in, Math.min(size, (part + 1) * PART_BYTES)) - from)];
+      in.seek(from);
+      in.readFully(json);
+      List<Sighting> read =
+          Json.MAPPER.readerFor(Sighting.class).<Sighting>readValues(json).readAll();
+      return read.stream().map(it -> it.compacted(compactor)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Sighting compacted(Compactor compactor) {
@@ -68,10 +82,19 @@ public record Sighting(
         clusterAhead);
   }
 
-  private static boolean endsWithWholeLine(Path file) throws IOException {
-    try (var in = Files.newInputStream(file)) {
-      in.skipNBytes(Files.size(file) - 1);
-      return in.read() == '\n';
+  /** Where the line begins that has the byte at this place. */
+  private static long lineStart(RandomAccessFile in, long place) throws IOException {
+    byte[] block = new byte[4096];
+    for (long end = place; end > 0; end -= block.length) {
+      int length = (int) Math.min(block.length, end);
+      in.seek(end - length);
+      in.readFully(block, 0, length);
+      for (int at = length; at > 0; at--) {
+        if (block[at - 1] == '\n') {
+          return end - length + at;
+        }
+      }
     }
+    return 0;
   }
 }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,19 +120,27 @@ public final class Verifier {
       }
     }
     var blamed = new HashSet<String>();
-    for (Sighting sighting : claims.sightings()) {
-      Report seen = sighting.report();
-      Report now = seen == null ? null : served.get(seen.id());
-      if (seen != null && (now == null || !hasOnlyGrown(seen, now)) && blamed.add(seen.id())) {
-        String fate = now == null ? " is no longer served" : " has changed other than by growth";
+    List<Report> sighted =
+        claims.sightings().stream().map(Sighting::report).filter(Objects::nonNull).toList();
+    List<Boolean> stands =
+        Cores.map(
+            sighted.size(), at -> hasOnlyGrown(sighted.get(at), served.get(sighted.get(at).id())));
+    for (int at = 0; at < sighted.size(); at++) {
+      Report seen = sighted.get(at);
+      if (!stands.get(at) && blamed.add(seen.id())) {
+        String fate =
+            served.containsKey(seen.id())
+                ? " has changed other than by growth"
+                : " is no longer served";
         tally.fail(Failure.CHANGED, () -> "report " + seen.id() + fate);
       }
     }
   }
 
-  private static boolean hasOnlyGrown(Report seen, Report now) {
+  private static boolean hasOnlyGrown(Report seen, @Nullable Report now) {
     return seen.equals(now)
-        || (fixedPart(seen).equals(fixedPart(now))
+        || (now != null
+            && fixedPart(seen).equals(fixedPart(now))
             && now.matches().containsAll(seen.matches())
             && now.matches().size() <= seen.matches().size() + MATCHES_GAINED_MAX
             && new HashSet<>(now.events()).containsAll(seen.events())
@@ -141,7 +150,8 @@ public final class Verifier {
   /** It is read from the JSON, so that a field which reports gain later is fixed too. */
   private static ObjectNode fixedPart(Report report) {
     return Json.MAPPER
-        .<ObjectNode>valueToTree(report)
+        .<ObjectNode>valueToTree(
+            report.withChain(report.complete(), List.of(), List.of(), List.of()))
         .remove(List.of("matches", "events", "links"));
   }
 }

@@ -39,13 +39,15 @@ class BacklogTest {
     Run run = loaded.run();
     var lives = new Lives(run);
     var desk = new Desk(run, loaded.fields(), lives, new Horizons(run), 0);
-    var cramped = new Order(run, desk.horizons(), 3);
+    var cramped = new Order(run, desk.horizons(), 3, Integer.MAX_VALUE);
+    var byTime = new Order(run, desk.horizons(), 3, random.nextInt(3));
     for (int trial = 0; trial < 100; trial++) {
       int first = random.nextInt(run.size);
       BitSet later = futureOf(run, first);
       for (int second : random.ints(100, 0, run.size).toArray()) {
         assertThat(desk.order().before(first, second)).isEqualTo(later.get(second));
         assertThat(cramped.before(first, second)).isEqualTo(later.get(second));
+        assertThat(byTime.before(first, second)).isEqualTo(later.get(second));
       }
       for (int life = 0; life < ACTORS; life++) {
         int[] steps =

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +53,23 @@ class ShippingTest {
     assertThat(Sighting.readAll(machine, new Compactor())).hasSize(2);
     assertThat(Sighting.medianClusterAhead(Sighting.readAll(machine, new Compactor())) / 1e6)
         .isBetween(3590., 3610.);
+  }
+
+  @Test
+  void readsEachLineOfALargeFileOnceAndInOrder() throws IOException {
+    int count = 3 * Sighting.PART_BYTES / 1_000;
+    String lines =
+        LongStream.range(0, count)
+            .mapToObj(at -> "{\"at\":" + at + " ".repeat(at == 7 ? 2 * Sighting.PART_BYTES : 999))
+            .collect(Collectors.joining("}\n", "", "}\n"));
+    Path file = Files.writeString(machine.resolve("seen-1" + Sighting.SUFFIX), lines);
+
+    assertThat(Sighting.readAll(machine, new Compactor()).stream().map(Sighting::at))
+        .containsExactlyElementsOf(LongStream.range(0, count).boxed().toList());
+
+    Files.writeString(file, lines.replace(":100 ", ":x "));
+    assertThatThrownBy(() -> Sighting.readAll(machine, new Compactor()))
+        .isInstanceOf(IOException.class);
   }
 
   private int ship() throws IOException {
