@@ -25,6 +25,6 @@ What one fiber leaves for another is an object that the library makes anyway: `I
 
 **Coroutines** are not followed: `join`, `await` and channels all have paths that never suspend. Each resumption has an unknown past beside its resumer's. Inside `runBlocking` the caller's step goes on, so its sends stay its own.
 
-**Not done.** Reactor's other joins, an element that another thread drains from a `flatMap`, RxJava, Monix, cats-effect 2 and ZIO 1. The builds for Scala 3 were not tried, and the cost for each fiber was not timed. Each `IO.Pure` grows by a field.
+**Not done.** Reactor's other joins, an element that another thread drains from a `flatMap`, RxJava, Monix, cats-effect 2 and ZIO 1 [have an unknown past](joins-through-shared-state.md). The builds for Scala 3 were not tried, and the cost for each fiber was not timed. Each `IO.Pure` grows by a field.
 
 **Tests.** `FiberScenes`, `ReactorScenes` and `CoroutineScenes` in `OrderIT`, and on each release in `agent/releases`; `lab/finds/run effects`.

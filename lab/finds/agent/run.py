@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs one case from the project's root: PORT=23000 path/to/run.py NAME [reported|decided|exact|refused]
 
-A case is cases/NAME.scala or NAME.java, with NAME.rules or else paid.rules, and any JVM arguments in NAME.options.
+A case is cases/NAME.scala or NAME.java, with NAME.rules or else paid.rules, any JVM arguments in NAME.options,
+and its libraries in NAME.xml or else ../pom.xml.
 It runs under the agent against one monitor. The program prints the right verdict for each trigger, and this script compares
 those with the reports and gaps. A program that looks for harm is first run with no agent, where it must
 find none. The ports are PORT to PORT+9. CONTROL=1 leaves the trigger out, and SHOW=1 prints the reports.
@@ -35,7 +36,8 @@ PROMISED_SECONDS = 10
 
 def build(source: pathlib.Path, work: pathlib.Path) -> list[str]:
     """Returns the JVM's arguments that run the case."""
-    shutil.copy(HERE / "pom.xml", work)
+    own = source.with_suffix(".xml")
+    shutil.copy(own if own.exists() else HERE / "pom.xml", work / "pom.xml")
     execute(
         "mvn",
         "-B",

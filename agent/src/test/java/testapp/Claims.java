@@ -50,6 +50,16 @@ final class Claims {
     claim(first, "is directly before", second);
   }
 
+  /** The first happened before the second, or may lie in an unknown past of the second's. */
+  static void mayBeBefore(Note first, Note second) {
+    claim(first, "may be before", second);
+  }
+
+  /** The first is known not to have happened before the second. */
+  static void cannotBeBefore(Note first, Note second) {
+    claim(first, "cannot be before", second);
+  }
+
   static void hasKnownPast(Note note, boolean known) {
     System.out.println(String.join("\t", "CLAIM", note.id(), "has a known past:", "" + known));
   }

@@ -19,6 +19,7 @@ object ReleaseApp {
         case "cats" => new CatsScenes(shared).playAll()
         case "zio" => new ZioScenes(shared).playAll()
         case "reactor" => new ReactorScenes(shared).playAll()
+        case "joins" => new JoinScenes(shared).playAll()
         case "coroutines" => new CoroutineScenes(shared).playAll()
         case "kafka" => new KafkaClientScenes(shared, System.getProperty("broker")).playAll()
       }

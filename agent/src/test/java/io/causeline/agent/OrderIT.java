@@ -99,6 +99,17 @@ class OrderIT {
     }
   }
 
+  @Test
+  void aJoinThatIsNotFollowedHasAnUnknownPastAndAPlainPipelineHasNone() throws Exception {
+    assumeTrue(System.getProperty("framework") == null);
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "joins")), "ReleaseApp", "joins");
+      assertThat(result.errors()).doesNotContain("causeline", "Exception");
+      assertThat(monitor.records().losses()).isEmpty();
+      checkAll(monitor.records(), result);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"main", "actor", "lastThread"})
   void whatRunsAtAShutdownComesAfterWhoeverAddedItAndEndedTheJvm(String ender) throws Exception {
@@ -221,6 +232,9 @@ class OrderIT {
         switch (claim[2]) {
           case "is sent by" -> "is sent by " + first.actorId();
           case "has a known past:" -> "has a known past: " + hasKnownPast(first);
+          case "may be before", "cannot be before" ->
+              (mayBeBefore(first, requireNonNull(sends.get(claim[3]))) ? "may" : "cannot")
+                  + (" be before " + claim[3]);
           case "has a sender that is" -> "has a sender that is " + first.role().nature();
           case "is received after" ->
               isBefore(requireNonNull(sends.get(claim[3])), receiveOf(claim[1]))
@@ -245,19 +259,28 @@ class OrderIT {
     assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + expected);
   }
 
+  private boolean mayBeBefore(Entry first, Entry second) {
+    return isBefore(first, second)
+        || hasUnknownPast(second, id -> !Stamp.isDated(id) || Stamp.dateOf(id) >= first.clock());
+  }
+
   private boolean hasKnownPast(Entry last) {
+    return !hasUnknownPast(last, any -> true);
+  }
+
+  private boolean hasUnknownPast(Entry last, Predicate<Long> counts) {
     Set<Long> seen = new HashSet<>();
     ArrayDeque<Long> next = new ArrayDeque<>(List.of(last.id()));
     while (!next.isEmpty()) {
       long id = next.pop();
       Entry at = byId.get(id);
-      if (id != Stamp.NONE && !Stamp.isRecord(id)) {
-        return false;
+      if (id != Stamp.NONE && !Stamp.isRecord(id) && counts.test(id)) {
+        return true;
       } else if (at != null && seen.add(id)) {
         next.addAll(List.of(at.previous(), at.cause()));
       }
     }
-    return true;
+    return false;
   }
 
   private Entry receiveOf(String note) {

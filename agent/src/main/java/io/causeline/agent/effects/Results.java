@@ -47,6 +47,9 @@ final class Results {
   }
 
   static void takeGathered(Noted count) {
-    take((Completion) count.causelineOutcome());
+    if (count.causelineOutcome() instanceof Completion all) {
+      Frames.current().top().doubts().join(all);
+      take(all);
+    }
   }
 }

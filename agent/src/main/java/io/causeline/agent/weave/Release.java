@@ -34,6 +34,11 @@ final class Release {
                     .allMatch(this::fits));
   }
 
+  static boolean isOlderThanHooked(@Nullable ClassLoader loader, Artifact artifact) {
+    String generation = Objects.requireNonNull(artifact.generation());
+    return Privileged.get(() -> !new Release(loader).has("", generation));
+  }
+
   private boolean fits(Target target) {
     String name = Artifact.asHooksName(target.name);
     String root = target.name.substring(0, target.name.length() - name.length());

@@ -44,10 +44,7 @@ final class Target {
   Attempt weave(
       @Nullable ClassLoader loader, byte[] bytes, boolean isLoaded, Predicate<String> has) {
     try {
-      // Where the loader hides the agent, the rewritten class would fail to link.
-      if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {
-        throw new LinkageError("its class loader has another copy of the agent");
-      }
+      checkSeesAgent(loader);
       ClassWeaver weaver = new ClassWeaver(bytes, isLoaded ? List.of() : grafts, sites);
       byte[] woven = weaver.weave();
       boolean fits = true;
@@ -60,6 +57,13 @@ final class Target {
       return new Attempt(woven, fits);
     } catch (Throwable failure) {
       return new Attempt(null, missWhole(name + " could not be hooked: " + failure));
+    }
+  }
+
+  /** Where the loader hides the agent, a rewritten class would fail to link. */
+  static void checkSeesAgent(@Nullable ClassLoader loader) throws ClassNotFoundException {
+    if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {
+      throw new LinkageError("its class loader has another copy of the agent");
     }
   }
 

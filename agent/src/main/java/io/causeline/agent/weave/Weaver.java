@@ -102,6 +102,7 @@ public final class Weaver implements ClassFileTransformer {
     }
     // A transformer cannot load a class that it needs for every class.
     var unusedAnswer = Scala3Modules.untested("");
+    var unusedLibrary = JoiningLibrary.of(null, "");
     jvm = instrumentation;
     instrumentation.addTransformer(this);
     if (!loaded.isEmpty()) {
@@ -132,9 +133,16 @@ public final class Weaver implements ClassFileTransformer {
       Node.blind(Scala3Modules.refusal(untested));
     }
     Target target = targets.get(name);
-    if (target == null) {
-      return null;
+    byte[] hooked = target == null ? null : hook(loader, target, bytes);
+    JoiningLibrary library = name == null ? null : JoiningLibrary.of(loader, name);
+    if (name == null || library == null) {
+      return hooked;
     }
+    byte[] shown = library.weave(loader, name, hooked == null ? bytes : hooked);
+    return shown == null ? hooked : shown;
+  }
+
+  private byte @Nullable [] hook(@Nullable ClassLoader loader, Target target, byte[] bytes) {
     seen.add(target.name);
     if (target.artifact != Artifact.JDK && !(fits(loader, target.artifact) && target.isChanged())) {
       return null;

@@ -256,7 +256,8 @@ public final class Continuation {
             || caller.continuation.function != null
             || frame.stack.followsCallback
             || (caller.traced != null && caller.traced.role == TracedActor.Role.APPLICATION)
-            || (Frames.isThreads(setUp.turn) == (caller.mode == Mode.THREAD)
+            || ((Frames.isThreads(setUp.turn) == (caller.mode == Mode.THREAD)
+                    || caller.isOnOwnStrand())
                 && setUp.turn == caller.turn()));
   }
 
@@ -269,7 +270,7 @@ public final class Continuation {
     }
     takeReplies();
     // Only the set-up's own completion names its turn, which spares that turn a record.
-    return bare ? setUp().completion() : frame.pastSoFar();
+    return bare && !frame.hasDoubts() ? setUp().completion() : frame.pastSoFar();
   }
 
   private boolean callsApplication() {
@@ -317,6 +318,15 @@ public final class Continuation {
 
   public SetUp setUp() {
     return Objects.requireNonNull(setUp);
+  }
+
+  /** The set-up's send, if a continuation is running. */
+  @Nullable Completion giving() {
+    return setUp == null ? null : setUp.completion();
+  }
+
+  @Nullable Completion inputs() {
+    return inputs;
   }
 
   /** The message of the timer that is firing, if one is and has a message. */
@@ -423,7 +433,7 @@ public final class Continuation {
   /** The completion to hand on, if this run only moves a result from one future to the next. */
   public @Nullable Completion passOn(@Nullable Object result) {
     Completion input = inputs;
-    if (input == null || open || frame.isOnOwnStrand() || zipped != null) {
+    if (input == null || open || frame.isOnOwnStrand() || zipped != null || frame.hasDoubts()) {
       return null;
     } else if (passedOn) {
       // The reply has gone its way. What waits for this run follows it, but does not receive it.

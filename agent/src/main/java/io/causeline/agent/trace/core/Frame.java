@@ -118,6 +118,8 @@ public final class Frame extends OwnCarrier {
   private @Nullable StashReads stashReads;
   private @Nullable Absences absences;
 
+  private @Nullable Doubts doubts;
+
   /** See {@link #turn}. It is 0 until somebody asks. */
   private long turn;
 
@@ -230,7 +232,29 @@ public final class Frame extends OwnCarrier {
 
   /** The same, but for the earlier tasks of an executor with one thread. */
   public boolean hasOwnPast() {
-    return mode != Mode.THREAD || onOwnStrand || earlierRun != null;
+    return mode != Mode.THREAD || onOwnStrand || earlierRun != null || hasDoubts();
+  }
+
+  /** The same as {@link #hasPast}, but for its doubts. */
+  boolean hasRecordedPast() {
+    return mode != Mode.THREAD || onOwnStrand || earlierRun != null || earlierTasks != null;
+  }
+
+  /** {@link Stamp#NONE} until it has entered a step or a strand. */
+  long latestRecord() {
+    return saved && context.actor() != null ? context.current().latest : Stamp.NONE;
+  }
+
+  public Doubts doubts() {
+    if (doubts == null) {
+      stack.noteUse(this);
+      doubts = new Doubts(this);
+    }
+    return doubts;
+  }
+
+  public boolean hasDoubts() {
+    return doubts != null && doubts.pending() != null;
   }
 
   /** Whether what is done now can have records. */
@@ -393,7 +417,7 @@ public final class Frame extends OwnCarrier {
   /** Sends that come after all that has been done here. It opens no strand for them. */
   public @Nullable Completion pastSoFar() {
     Completion inputs =
-        mode == Mode.STRAND && earlierRun == null && earlierTasks == null
+        mode == Mode.STRAND && earlierRun == null && earlierTasks == null && !hasDoubts()
             ? continuation.pastUnlessOpen()
             : null;
     if (inputs != null || !isRecorded() || !hasPast()) {
@@ -432,6 +456,7 @@ public final class Frame extends OwnCarrier {
   /** Takes a stashed message up again, in place of the one that was being handled. */
   public void resume(Parcel stashed) {
     turn = 0;
+    doubts = null;
     if (mode == Mode.ACTOR) {
       activation.resume(stashed);
     } else if (mode == Mode.FRAMEWORK) {
@@ -583,6 +608,9 @@ public final class Frame extends OwnCarrier {
       earlierTasks = null;
       executor.precede(this);
     }
+    if (doubts != null) {
+      doubts.record();
+    }
     recordDeferred();
   }
 
@@ -633,6 +661,9 @@ public final class Frame extends OwnCarrier {
   @DontInline
   private void recordEarlierRun(Completion earlier) {
     earlierRun = null;
+    if (doubts != null) {
+      doubts.join(earlier);
+    }
     Node.recorder().waited(context, BuiltIn.COMPLETION, earlier.record, earlier.tick);
   }
 
@@ -643,6 +674,7 @@ public final class Frame extends OwnCarrier {
     earlierRun = null;
     earlierTasks = null;
     deferred = null;
+    doubts = null;
     lastSetUp = null;
   }
 

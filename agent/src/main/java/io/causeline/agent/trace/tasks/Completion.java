@@ -21,7 +21,7 @@ public final class Completion {
   public final long tick;
 
   /** The turn whose own record the send names, or 0. */
-  final long turn;
+  public final long turn;
 
   /** Null unless the send is an ask's reply. */
   public final @Nullable AskReply reply;

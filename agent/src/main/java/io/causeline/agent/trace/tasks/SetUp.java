@@ -141,7 +141,7 @@ public final class SetUp extends OwnCarrier {
    */
   public static @Nullable SetUp unchangedIn(Frame frame) {
     SetUp last = frame.lastSetUp();
-    return last != null && last.isCurrentIn(frame) ? last : null;
+    return last != null && last.isCurrentIn(frame) && !frame.hasDoubts() ? last : null;
   }
 
   private boolean isCurrentIn(Frame frame) {

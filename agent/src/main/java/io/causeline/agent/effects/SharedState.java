@@ -1,0 +1,161 @@
+package io.causeline.agent.effects;
+
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Doubts;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Visit;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Hook;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The atomic variables, locks, latches and queues by which a library joins results. Whoever reads
+ * one after a writer whom it is not known to follow has {@link Doubts}. The weaver's {@code
+ * SharedAccesses} puts these calls in.
+ */
+public final class SharedState {
+  /** For the objects that have no room for their writes, such as the JDK's. */
+  private static final IdentityTable<Writes> OTHERS = new IdentityTable<>();
+
+  private SharedState() {}
+
+  /** A library's object, to which the weaver has added room for its writes. */
+  public interface Shared {
+    @Nullable Object causelineWrites();
+
+    void causelineWrites(Object writes);
+  }
+
+  @SuppressWarnings("serial") // Its field is transient.
+  private static final class Writes extends AtomicReference<@Nullable Visit> {
+    /** Whoever has the object comes after its making, or got it by a way that is not seen. */
+    final @Nullable Visit maker;
+
+    Writes(@Nullable Visit maker) {
+      this.maker = maker;
+    }
+  }
+
+  public static void made(Object state) {
+    try {
+      Frame frame = Frames.isThreadIdle() ? null : Frames.current().top();
+      Visit maker = frame != null && frame.isRecorded() ? frame.doubts().own() : null;
+      if (state instanceof Shared shared) {
+        shared.causelineWrites(new Writes(maker));
+      } else if (maker != null) {
+        OTHERS.update(state, unused -> new Writes(maker));
+      }
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+  }
+
+  /** Call it before the write, so that no reader can miss it. */
+  public static void write(@Nullable Object state) {
+    try {
+      if (state != null && !Frames.isThreadIdle()) {
+        write(Frames.current().top(), state);
+      }
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The same list needs no swap.
+  private static void write(Frame frame, Object state) {
+    if (frame.isFrameworks() || !frame.hasPast()) {
+      return;
+    }
+    Writes writes = writesOf(state);
+    if (writes == null) {
+      writes =
+          Objects.requireNonNull(OTHERS.update(state, old -> old == null ? new Writes(null) : old));
+    }
+    Visit before;
+    Visit after;
+    do {
+      before = writes.get();
+      after = frame.doubts().write(before, writes.maker);
+    } while (after != before && !writes.compareAndSet(before, after));
+  }
+
+  /** Call it after the read. */
+  public static void read(@Nullable Object state) {
+    try {
+      Writes writes = state == null ? null : writesOf(state);
+      Visit visits = writes == null ? null : writes.get();
+      if (visits != null && Frames.current().top().isRecorded()) {
+        Frames.current().top().doubts().read(visits);
+      }
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+  }
+
+  public static void locked(Object lock) {
+    read(lock);
+    write(lock);
+  }
+
+  /** The same for a read that blocks. Its caller goes on after it, whatever that is told. */
+  public static void awaited(@Nullable Object latch) {
+    read(latch);
+    try {
+      if (!Frames.isThreadIdle() && Frames.current().top().hasDoubts()) {
+        Frames.current().top().open();
+      }
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
+    }
+  }
+
+  private static @Nullable Writes writesOf(Object state) {
+    Object own = state instanceof Shared shared ? shared.causelineWrites() : null;
+    return own != null ? (Writes) own : OTHERS.get(state);
+  }
+
+  /**
+   * A method that tells its caller nothing, so that what it reads is no part of the caller's past.
+   */
+  @Hook(
+      in = {},
+      method = "*")
+  public static final class Signal {
+    @OnMethodEnter
+    public static @Nullable Visit enter() {
+      return Frames.isThreadIdle() ? null : Frames.current().top().doubts().pending();
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Visit pending) {
+      if (!Frames.isThreadIdle() && Frames.current().top().hasDoubts()) {
+        Frames.current().top().doubts().backTo(pending);
+      }
+    }
+  }
+
+  /** A request for elements, or for no more. */
+  @Hook(
+      in = {},
+      method = "*")
+  public static final class Demand {
+    @OnMethodEnter
+    public static @Nullable Doubts enter() {
+      Doubts doubts = Frames.isThreadIdle() ? null : Frames.current().top().doubts();
+      return doubts != null && doubts.beginDemand() ? doubts : null;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Doubts doubts) {
+      if (doubts != null) {
+        doubts.endDemand();
+      }
+    }
+  }
+}
