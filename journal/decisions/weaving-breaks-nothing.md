@@ -48,11 +48,27 @@ Guava's sequencer broke because a hook handed it a stand-in. So every hook that 
 | Kafka's iterator | The application | Gone: `next` is hooked |
 | Kafka's list for a partition | The application | It lies behind the JDK's unmodifiable view, which shows it to nobody. Hooking that view would cost every list in the JVM |
 | The task of a thread-per-task executor | The application's `ThreadFactory` | Gone: the set-up lies with the thread |
+| A dispatcher's task | The application's own executor, which can open the framework's `TaskInvocation` | Gone: the set-up lies in that object |
+| A persistent actor's signal handler | Private code of the framework | Gone: the call of the handler is hooked |
 | Callbacks of `CompletableFuture`, items of a `SubmissionPublisher`, what `remove` and `drainTo` are given, the HTTP client's body handler and inner future | Private code of the JDK | Kept |
-| A dispatcher's task, a shutdown task, a stash's wrapper, a persistent actor's signal handler, the elements in a hub, an HTTP handler and a pool's promise | Private code of the framework | Kept |
+| A timer's task, a shutdown task, a stash's wrapper, the elements in a hub, an HTTP handler and a pool's promise | Private code of the framework | Kept |
 | An HTTP request, response or their future, in the framework and in Play | The server or client | Kept. They are of the library's own classes, and adding or removing the stamp's header is the purpose |
 | The list of child processes | The application | Kept: hiding the agent's process is the purpose |
 | A scheduled lambda, for an executor that is none of the JDK's pools | That executor | Kept. No code can cast a lambda to anything that the wrapper is not, and without it each such timer would be a gap |
 
 So the rule "no hook replaces an object" holds for other libraries, but for those two, and not for the JDK and the framework. There a stand-in is the only place for a set-up or a stamp, since a class of the JDK that is already loaded can gain no field.
 `AllHooksTest` keeps it so. And the weaver refuses a hook whose method casts the argument that it would replace, as the sequencer's does. It does not see a cast in another method.
+
+### Why the rest stay
+
+A stand-in can go only if the weaver can reach both the place where the object is stored and the call that uses it. Each that is left was read for that.
+
+| Stand-in | What stands in the way |
+|---|---|
+| Callbacks of `CompletableFuture` | About thirty methods and nested classes call them, and these differ between JDKs. Another agent may have loaded those classes, which can then gain no field and no method, so no hook can surround the call. A weak table in place of the field would cost each callback of the JVM |
+| Items of a `SubmissionPublisher`; elements in a hub or a bounded queue | They lie in an array that threads share with no lock. One object can be in it twice, from two senders, so no table by identity can hold the stamps. A second queue beside it could not be kept in step without a lock |
+| What `remove` and `drainTo` are given | Only the argument learns which of several equal tasks has left, inside the queue's lock |
+| A timer's task | The scheduler wraps a periodic task in anonymous classes, whose names differ by release and by compiler. For a dispatcher the set-up could go through the scheduler's entry, as it does for the JDK's pools, but each firing would then be shown as a task and not as a timer |
+| A shutdown task, a stash's wrapper | They are called from anonymous classes too. A hook there would make the node a gap whenever a compiler numbers them anew, which is worse than a function that nobody else holds |
+| A task of a thread-per-task executor's `execute`, and of an old `invokeAny` | The JDK puts it inside a private task of its own at once |
+| HTTP's requests and responses, and the list of child processes | Replacing them is the purpose |

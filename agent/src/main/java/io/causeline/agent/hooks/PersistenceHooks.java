@@ -3,7 +3,6 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.Watched;
 import io.causeline.agent.trace.actors.HandlerEvents;
 import io.causeline.agent.trace.actors.Journals;
 import io.causeline.agent.trace.actors.LateWrites;
@@ -16,6 +15,7 @@ import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
 import org.jspecify.annotations.Nullable;
@@ -255,14 +255,14 @@ public final class PersistenceHooks {
   /** Persistence only logs what this handler throws as the actor stops or restarts. */
   @Hook(
       in = {EVENTS + "BehaviorSetup", STATE + "BehaviorSetup"},
-      method = "signalHandler")
+      method = "onSignal",
+      at = "applyOrElse")
   public static final class SignalHandler {
-    @OnMethodExit(replacesResult = true)
-    public static Object exit(@This Object setUp, @Return Object handler)
-        throws ClassNotFoundException {
-      Class<?> type =
-          Class.forName("scala.PartialFunction", false, setUp.getClass().getClassLoader());
-      return Watched.function(type, handler, result -> {}, LifecycleHooks::fail);
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Thrown @Nullable Throwable failure) {
+      if (failure != null) {
+        LifecycleHooks.fail(failure);
+      }
     }
   }
 

@@ -1,7 +1,11 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Parts;
+import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.agent.weave.Advice.Argument;
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tasks on their way through the JDK's executors and the framework's dispatchers. */
 public final class TaskHooks {
+  private static final String INVOCATION = "dispatch.TaskInvocation";
   private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
   private static final String PER_TASK = "java.util.concurrent.ThreadPerTaskExecutor";
   private static final String FORK_POOL = "java.util.concurrent.ForkJoinPool";
@@ -29,11 +34,27 @@ public final class TaskHooks {
 
   private TaskHooks() {}
 
-  @Hook(in = "dispatch.MessageDispatcher", method = "unbatchedExecute")
+  /** A dispatcher puts each task in one of these, which the application's executor can open. */
+  @Hook(in = INVOCATION, method = Hook.CONSTRUCTOR)
   public static final class Dispatch {
-    @OnMethodEnter(replacesArgument = 0)
-    public static @Nullable Runnable enter(@Argument(0) @Nullable Runnable task) {
-      return task == null ? null : Tasks.wrap(task);
+    @OnMethodExit
+    public static void exit(@This Holder invocation, @Argument(1) @Nullable Object task) {
+      invocation.causelineHold(task == null ? null : Tasks.setUp(task));
+    }
+  }
+
+  @Hook(in = INVOCATION, method = "run", at = "Runnable.run")
+  public static final class RunDispatched {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@Argument(0) Object task, @This Holder invocation) {
+      return invocation.causelineHeld() instanceof SetUp setUp
+          ? Continuation.beginTask(setUp, task)
+          : null;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Frame frame) {
+      Continuation.end(frame);
     }
   }
 
@@ -42,7 +63,7 @@ public final class TaskHooks {
   public static final class StartTask {
     @OnMethodEnter(replacesArgument = 0)
     public static @Nullable Runnable enter(@Argument(0) @Nullable Runnable task) {
-      return Dispatch.enter(task);
+      return task == null ? null : Tasks.wrap(task);
     }
   }
 
@@ -51,7 +72,7 @@ public final class TaskHooks {
   public static final class StartDefault {
     @OnMethodEnter(replacesArgument = 0)
     public static @Nullable Runnable enter(@Argument(0) @Nullable Runnable task) {
-      return Dispatch.enter(task);
+      return StartTask.enter(task);
     }
   }
 

@@ -12,8 +12,7 @@ public final class Watched {
   private Watched() {}
 
   /** It implements only {@code type}. */
-  public static Object function(
-      Class<?> type, Object function, Consumer<Object> returned, Consumer<Throwable> threw) {
+  public static Object function(Class<?> type, Object function, Consumer<Object> returned) {
     return STAND_INS
         .get(type)
         .make(
@@ -23,7 +22,6 @@ public final class Watched {
                 tell(returned, result);
                 return result;
               } catch (InvocationTargetException e) {
-                tell(threw, e.getCause());
                 throw e.getCause();
               }
             });

@@ -83,6 +83,7 @@ enum Graft {
       "java.util.concurrent.SubmissionPublisher$BufferedSubscription",
       "actor.LightArrayRevolverScheduler$TaskHolder",
       "actor.RepointableActorRef",
+      "dispatch.TaskInvocation",
       "pattern.CircuitBreaker",
       "persistence.SnapshotProtocol$SaveSnapshot",
       "stream.impl.fusing.GraphStages$SingleSource",

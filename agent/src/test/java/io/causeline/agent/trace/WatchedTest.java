@@ -31,11 +31,11 @@ class WatchedTest {
   void aCheckedExceptionPassesUnchanged() {
     var watched =
         (PartialFunction<String, String>)
-            Watched.function(PartialFunction.class, new Handler(), seen::add, seen::add);
+            Watched.function(PartialFunction.class, new Handler(), seen::add);
 
     assertThat(watched.isDefinedAt("")).isFalse();
     assertThatThrownBy(() -> watched.applyOrElse("signal", other -> other)).isSameAs(checked);
-    assertThat(seen).containsExactly(false, checked);
+    assertThat(seen).containsExactly(false);
   }
 
   /** Throws as Scala does, with no declaration. */

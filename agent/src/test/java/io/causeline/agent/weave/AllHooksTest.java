@@ -37,6 +37,15 @@ class AllHooksTest {
         .containsExactlyInAnyOrder("ListPartition", "ServeOnNetty");
   }
 
+  /** The application's own executor can open what a dispatcher gives it. */
+  @Test
+  void norInADispatcher() {
+    assertThat(AllHooks.list())
+        .filteredOn(AllHooksTest::replaces)
+        .flatMap(site -> List.of(site.hook().in()))
+        .noneMatch(type -> type.matches("dispatch\\..*(Dispatcher|Invocation)"));
+  }
+
   /** Otherwise a class would count as gone wherever only its jar is missing. */
   @Test
   void theSignsOfEachClassHoldOnlyWhereItsJarIs() {

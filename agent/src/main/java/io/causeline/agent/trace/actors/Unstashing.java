@@ -33,7 +33,7 @@ public final class Unstashing {
         signature.contains(SCALA_FUNCTION)
             ? Class.forName(SCALA_FUNCTION, false, loader)
             : Function.class;
-    return Watched.function(function, wrap, Unstashing::note, failure -> {});
+    return Watched.function(function, wrap, Unstashing::note);
   }
 
   /** Takes up a message that leaves its stash. If a router gets it, that is transport. */

@@ -248,7 +248,8 @@ public final class Tasks {
     }
   }
 
-  static @Nullable SetUp setUp(Object task) {
+  /** Null if the task is a library's own, or its giver has no past. */
+  public static @Nullable SetUp setUp(Object task) {
     boolean mayHavePast = !Frames.isThreadIdle() && isApplications(task);
     return orUnknown(mayHavePast ? SetUp.unlessPastless(BuiltIn.TASK) : null, task);
   }
