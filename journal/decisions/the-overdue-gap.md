@@ -38,7 +38,6 @@ The gap closes under 8 s, and keeps the time whose answers took over 10 s. Reade
 
 - The property test has a stand-in for this gap wherever waits can add up, also in its strict mode, and with late nodes. So there it demands a report or a gap in time.
   That a node 8 s late costs no gap is demanded by the simulation's `LateNodesTest`.
-- Webhooks and the list of gaps wait for the ledger.
-- What an outage has made late gets 8.5 s from its end, as before. The store cannot tell a stall that turned into an outage from an outage, so a gap that was shown in such a stall is not stored.
-- It names partitions, and not clause versions or nodes. Whether it was checked late is still said by each partition, through `GapReview`.
+- What an outage has made late gets 8.5 s from its end, as before.
+- [Coverage](coverage-is-the-fact.md) has since brought it to webhooks and the list of gaps, and kept it on record through an outage.
 - A lag that hovers around 8.5 s opens it again and again, as parts of one incident.

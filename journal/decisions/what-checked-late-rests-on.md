@@ -1,5 +1,7 @@
 # What "checked late" rests on
 
+Since 0.8.0 the ledger derives it from [stored coverage](coverage-is-the-fact.md). This is how 0.7.0 did it.
+
 **Problem.** Gaps said "checked late, none left" of time that nobody had checked: [admin-12](../bugs/gaps/admin-12-silence-longer-than-the-log.md), [admin-11](../bugs/gaps/admin-11-upgrade-ends-a-late-check.md) and [chaos-1](../bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md).
 With a check for that in the simulation, 2 of 4 random runs of silences, stalls and takeovers failed.
 

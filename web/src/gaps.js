@@ -1,6 +1,6 @@
 import { get } from "./api.js";
 import { badge, html } from "./dom.js";
-import { plural } from "./format.js";
+import { millis, plural } from "./format.js";
 import { spanOf } from "./spans.js";
 
 export const KEY_RANGES = 60;
@@ -36,6 +36,10 @@ export async function allGaps(status) {
     for (const { gap } of page.changes) {
       own.gaps.set(gap.id, gap);
     }
+    if (page.stalled) {
+      // Only the overdue gap can be read, and it must be shown at once.
+      break;
+    }
     ({ next: own.position, lineage: own.lineage, more } = page);
   }
   return [...own.gaps.values()];
@@ -53,7 +57,8 @@ export function gapsListing(key) {
       for (const { gap } of page.changes) {
         gaps.set(gap.id, gap);
       }
-      ({ next: position, more } = page);
+      position = page.next;
+      more = page.more && !page.stalled;
     }
     return [...gaps.values()];
   };
@@ -96,28 +101,54 @@ export function isCheckedLate({ checkedLate = {}, keyRanges, suspects }) {
 }
 
 /**
- * What late checking has made of some gaps. One that lists keys does not say which ranges they are
- * in, so it cannot be known to be done.
- * @param {Gap[]} gaps
+ * The triggers of an incident's rules and seconds that were seen and are left unchecked, each once.
+ * Undefined if not all of that time has been counted.
+ * @param {Incident} incident @param {LeftTriggers} [left]
  */
-export function lateMark(gaps) {
+export function triggersLeft({ parts, to }, left) {
+  if (!left || (to && millis(to) >= millis(left.through))) {
+    return undefined;
+  }
+  /** @type {Map<string, number>} */
+  const counted = new Map();
+  for (const part of parts) {
+    const [from, end] = spanOf(part);
+    for (const name of part.rules) {
+      const rule = left.rules[name];
+      if (!rule || from <= millis(rule.after)) {
+        return undefined;
+      }
+      for (const [second, triggers] of Object.entries(rule.bySecond)) {
+        if (Number(second) >= Math.floor(from / 1000) && Number(second) * 1000 <= end) {
+          counted.set(`${name} ${second}`, triggers);
+        }
+      }
+    }
+  }
+  return [...counted.values()].reduce((sum, triggers) => sum + triggers, 0);
+}
+
+/**
+ * What late checking has made of a gap, or of an incident's parts.
+ * @param {Gap[]} gaps @param {number} [counted] as `triggersLeft` gives it
+ */
+export function lateMark(gaps, counted) {
   const ranges = gaps.flatMap((gap) => Object.entries(gap.checkedLate ?? {}));
-  const left = ranges.reduce((sum, [, triggers]) => sum + triggers, 0);
+  // Parts overlap, so their own numbers cannot be added.
+  const own = gaps.length === 1 ? ranges.reduce((sum, [, triggers]) => sum + triggers, 0) : 0;
+  const left = counted ?? own;
   const where = plural(new Set(ranges.map(([range]) => range)).size, "key range");
   const partly = gaps.every((gap) => gap.checkedLate)
     ? `Checked late in ${where}`
     : "Partly checked late";
   const words = gaps.every(isCheckedLate) ? "Checked late" : partly;
   return (
-    ranges.length > 0 &&
+    (ranges.length > 0 || left > 0) &&
     html(
       "span",
       {},
-      badge(words, "late"),
-      // A part that says nothing may have any number left.
-      left > 0 &&
-        gaps.every((gap) => gap.checkedLate) &&
-        badge(`${plural(left, "trigger")} left`, "doubt"),
+      ranges.length > 0 && badge(words, "late"),
+      left > 0 && badge(`${plural(left, "trigger")} left`, "doubt"),
     )
   );
 }

@@ -2,7 +2,7 @@ import { millis } from "./format.js";
 
 /** @typedef {[from: number, to: number]} Span in milliseconds */
 /** @typedef {{from: string, to?: string | null}} Times */
-/** @typedef {{running: Times[], removed: Record<string, Times[]>}} CheckedTimes of GET /coverage */
+/** @typedef {{running: Times[], removed: Record<string, Times[]>, left?: LeftTriggers}} CheckedTimes of GET /coverage */
 
 /** @param {Times} times @returns {Span} */
 export function spanOf({ from, to }) {

@@ -136,6 +136,12 @@ interface GapPage {
   next: number;
   more: boolean;
   lineage: string;
+  stalled?: boolean;
+}
+
+interface LeftTriggers {
+  through: string;
+  rules: Record<string, { after: string; bySecond: Record<string, number> }>;
 }
 
 interface RuleFile {

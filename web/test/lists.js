@@ -120,6 +120,36 @@ export function listTests(given) {
     await page.close();
   });
 
+  test("an incident's row counts each trigger once, however many parts it lies under", async () => {
+    const at = (/** @type {number} */ second) => new Date(second * 1000).toISOString();
+    const start = Math.floor(Date.now() / 1000) - 100;
+    const checkedLate = { ...EVERY_RANGE, 3: 7 };
+    const first = gap("a", { rules: ["r"], from: at(start), to: at(start + 9), checkedLate });
+    const part = { ...first, id: "b", incident: "a", from: at(start + 5), to: at(start + 20) };
+    const bySecond = { [start - 1]: 100, [start + 6]: 7, [start + 20]: 2, [start + 21]: 100 };
+    for (const [through, says] of /** @type {const} */ ([
+      [start + 30, ["9 triggers left"]],
+      [start + 15, []],
+    ])) {
+      const left = { through: at(through), rules: { r: { after: at(0), bySecond } } };
+      const { page } = await open("coverage", {
+        gaps: feed("l", first, part),
+        coverage: { running: [], removed: {}, left },
+      });
+      await page.getByRole("heading", { name: "1 gap" }).waitFor();
+      assert.deepEqual(await page.locator("tbody .badge.doubt").allInnerTexts(), says);
+      await page.close();
+    }
+  });
+
+  test("the overdue gap is listed while the ledger stands still", async () => {
+    const changes = [{ gap: gap("a", { to: null, reason: "checking fell behind" }) }];
+    const stalled = { changes, next: 0, more: true, lineage: "l", stalled: true };
+    const { page } = await open("coverage", { gaps: () => stalled });
+    await page.getByRole("table").getByRole("link", { name: "checking fell behind" }).waitFor();
+    await page.close();
+  });
+
   test("a list of suspects or of parts that is cut says so", async () => {
     const parts = Array.from({ length: 201 }, (_, at) => gap(`p${at}`, { incident: "a" }));
     const { page } = await open("reports?actor=Dock/none", {

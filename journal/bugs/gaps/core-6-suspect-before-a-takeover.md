@@ -30,3 +30,10 @@ since the backups copy it later.
 A second takeover can still miss some: if it comes before the reading is done, or over 30 s later and only a checkpoint has them. That carries about 8,000. A suspect that is missed stays under its gap, and is never a report.
 
 **Tests.** `SuspectsAtTakeoverTest`, `StoredSuspectsTest` and the second case of the test above, each seen failing with its part of the fix taken out.
+
+## core-6-twice: the next owner died before it had read them
+
+Its checkpoint was past the triggers that had held, and lacked their ids. It now has them, and the owner after it clears those that the ledger has as suspects.
+They are not in a snapshot for late checking, which would bring them back after the reading. The case of `SuspectsAtTakeoverTest` had been expected to fail.
+
+Deriving the clearing from [coverage](../../decisions/coverage-is-the-fact.md) would have done away with the reading. But "no report, and none left" is also true of a violation whose report a full disk has refused.

@@ -1,7 +1,7 @@
 import { get } from "../api.js";
 import { badge, holder, html, note, part, patch, section, show, svg, table } from "../dom.js";
 import { clipped, count, duration, idleness, millis, plural, utc } from "../format.js";
-import { allGaps, incidents, isCheckedLate, lateMark } from "../gaps.js";
+import { allGaps, incidents, isCheckedLate, lateMark, triggersLeft } from "../gaps.js";
 import { between, common, installed, spanOf } from "../spans.js";
 
 /** @typedef {import("../spans.js").CheckedTimes} CheckedTimes */
@@ -78,7 +78,9 @@ export function coverageView(label = "10 min") {
           note(`Reports or gaps up to ${utc(status.deletedThrough)} UTC have been deleted.`),
       ]);
       const whole = incidents(sorted);
-      const shown = whole.filter(isInSpan);
+      const shown = whole
+        .filter(isInSpan)
+        .map((it, at) => ({ ...it, left: at < GAPS_LISTED ? triggersLeft(it, times.left) : 0 }));
       const rows = {
         shown,
         earlier: whole.length - shown.length,
@@ -260,7 +262,7 @@ function rulesText(names) {
   return names.length > 3 ? plural(names.length, "rule") : names.join(", ");
 }
 
-/** @param {{shown: Incident[], earlier: number, none: string}} list */
+/** @param {{shown: (Incident & {left: number | undefined})[], earlier: number, none: string}} list */
 function drawGaps({ shown: gaps, earlier, none }) {
   const others = earlier > 0 && note(`${plural(earlier, "gap")} ended before this time.`);
   if (gaps.length === 0) {
@@ -276,7 +278,7 @@ function drawGaps({ shown: gaps, earlier, none }) {
       html(
         "div",
         {},
-        lateMark(gap.parts),
+        lateMark(gap.parts, gap.left),
         html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
         widerReach(gap),
       ),

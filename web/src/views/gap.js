@@ -81,8 +81,7 @@ function draw({ gap, others }) {
         Keys: gap.keys ? listed(gap.keys) : gap.keyRanges ? "" : "all",
         "Key ranges": gap.keyRanges?.join(", "),
         "Checked late":
-          gap.checkedLate &&
-          checkedLate(gap.checkedLate, gap.keys ? 0 : (gap.keyRanges?.length ?? KEY_RANGES)),
+          gap.checkedLate && checkedLate(gap.checkedLate, gap.keyRanges?.length ?? KEY_RANGES),
         Id: html("code", {}, gap.id),
       }),
     ),
@@ -104,8 +103,5 @@ function draw({ gap, others }) {
 function checkedLate(byRange, ranges) {
   const counts = Object.values(byRange);
   const unchecked = counts.reduce((sum, count) => sum + count, 0);
-  const done = ranges
-    ? `${counts.length} of ${ranges} key ranges`
-    : plural(counts.length, "key range");
-  return `In ${done}, which left ${plural(unchecked, "trigger")} unchecked`;
+  return `In ${counts.length} of ${ranges} key ranges, which left ${plural(unchecked, "trigger")} unchecked`;
 }

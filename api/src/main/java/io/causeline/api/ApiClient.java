@@ -9,6 +9,7 @@ import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import io.causeline.wire.Sighting;
@@ -66,13 +67,13 @@ public final class ApiClient {
 
   private byte[] statusJson() {
     try {
-      byte[] json = connection.call(STATUS, null, READ_TIMEOUT, Duration.ZERO);
+      byte[] json = connection.callEvenIfStalled(STATUS, READ_TIMEOUT, Duration.ZERO);
       if (parse(json, Status.class).problem() == null) {
         return json;
       }
       // It was current when it was chosen. Unlike other reads, this one is never refused.
       connection.moveOn();
-      return connection.call(STATUS, null, READ_TIMEOUT, Duration.ZERO);
+      return connection.callEvenIfStalled(STATUS, READ_TIMEOUT, Duration.ZERO);
     } catch (Refusal noneCurrent) {
       return connection.ask(connection.firstToAnswer(STATUS), STATUS, null, READ_TIMEOUT);
     }
@@ -132,7 +133,7 @@ public final class ApiClient {
 
   /** Every report so far, each once, in its latest version. */
   public List<Report> reports() {
-    return latest(REPORT_FEED, Change::report, Report::id);
+    return latest(REPORT_FEED, Change::report, Report::id, overdue -> {});
   }
 
   public Gap gap(String id) {
@@ -160,9 +161,22 @@ public final class ApiClient {
 
   /** Every gap so far, earliest first. */
   public List<Gap> gaps() {
-    return latest("gaps", Change::gap, Gap::id).stream()
+    return gaps(overdue -> {});
+  }
+
+  /**
+   * {@code whileStalled} is given the overdue gap again and again while the ledger stands still.
+   */
+  public List<Gap> gaps(Consumer<List<Gap>> whileStalled) {
+    return latest("gaps", Change::gap, Gap::id, whileStalled).stream()
         .sorted(Comparator.comparing(Gap::from))
         .toList();
+  }
+
+  public LeftTriggers leftTriggers() {
+    // Release 0.7.0 does not count them.
+    return Objects.requireNonNullElse(
+        read("/api/v1/coverage", CheckedTimes.class).left(), LeftTriggers.UNKNOWN);
   }
 
   /** Passes on the reports that fit, in the search's order, up to a limit. */
@@ -209,16 +223,17 @@ public final class ApiClient {
 
   /** Passes on each change after a position, up to the present, and returns the new position. */
   public long readChanges(long after, Consumer<Change> consumer) {
-    return readFeed("changes", after, consumer);
+    return readFeed("changes", after, consumer, overdue -> {});
   }
 
-  private long readFeed(String feed, long after, Consumer<Change> consumer) {
+  private long readFeed(
+      String feed, long after, Consumer<Change> consumer, Consumer<List<Gap>> whileStalled) {
     String path = "/api/v1/" + feed + "?limit=" + ReadRoutes.PAGE_MOST + "&after=";
-    Page page = read(path + after, Page.class);
+    Page page = readPage(path + after, whileStalled);
     String lineage = page.lineage();
     while (page.more()) {
       page.changes().forEach(consumer);
-      page = read(path + page.next(), Page.class);
+      page = readPage(path + page.next(), whileStalled);
       if (!Objects.equals(lineage, page.lineage())) {
         throw Refusal.unavailable("the cluster was restored or made again meanwhile; ask again");
       }
@@ -226,8 +241,24 @@ public final class ApiClient {
     return page.next();
   }
 
+  private Page readPage(String path, Consumer<List<Gap>> whileStalled) {
+    for (long deadline = System.nanoTime() + PATIENCE.toNanos(); ; connection.moveOn()) {
+      Page page = parse(connection.callEvenIfStalled(path, READ_TIMEOUT, PATIENCE), Page.class);
+      if (!page.stalled()) {
+        return page;
+      }
+      whileStalled.accept(page.changes().stream().map(Change::gap).toList());
+      if (System.nanoTime() > deadline) {
+        throw Refusal.unavailable("the ledger stands still, so only the overdue gap can be shown");
+      }
+    }
+  }
+
   private <T> List<T> latest(
-      String feed, Function<Change, @Nullable T> part, Function<T, String> id) {
+      String feed,
+      Function<Change, @Nullable T> part,
+      Function<T, String> id,
+      Consumer<List<Gap>> whileStalled) {
     Map<String, T> items = new LinkedHashMap<>();
     readFeed(
         feed,
@@ -237,7 +268,8 @@ public final class ApiClient {
           if (item != null) {
             items.put(id.apply(item), item);
           }
-        });
+        },
+        whileStalled);
     return List.copyOf(items.values());
   }
 
@@ -472,7 +504,7 @@ public final class ApiClient {
   byte[] relay(String path) {
     return URI.create(path).getPath().equals(STATUS)
         ? statusJson()
-        : connection.call(path, null, READ_TIMEOUT, PATIENCE);
+        : connection.callEvenIfStalled(path, READ_TIMEOUT, PATIENCE);
   }
 
   <T> T read(String path, Class<T> type) {

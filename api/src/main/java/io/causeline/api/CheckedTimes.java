@@ -4,6 +4,7 @@ import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
+import io.causeline.report.coverage.LeftTriggers;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param running the times in which some node ran that has not been deleted, earliest first
  * @param removed by rule, the latest few times for which it was installed and then removed
  */
-record CheckedTimes(List<Span> running, Map<String, List<Span>> removed) {
+record CheckedTimes(List<Span> running, Map<String, List<Span>> removed, LeftTriggers left) {
   /** {@code to} is null while it lasts. */
   record Span(Instant from, @Nullable Instant to) {
     static Span of(long from, long to) {
@@ -27,14 +28,14 @@ record CheckedTimes(List<Span> running, Map<String, List<Span>> removed) {
     }
   }
 
-  static CheckedTimes of(View view) {
+  static CheckedTimes of(View view, LeftTriggers left) {
     Map<String, List<Span>> removed = new TreeMap<>();
     for (StoredRules.Removed rule : view.rules().removed()) {
       removed
           .computeIfAbsent(rule.name(), none -> new ArrayList<>())
           .add(Span.of(rule.installedAt(), rule.removedAt()));
     }
-    return new CheckedTimes(running(view.roster()), removed);
+    return new CheckedTimes(running(view.roster()), removed, left);
   }
 
   static List<Span> running(List<NodeState> roster) {

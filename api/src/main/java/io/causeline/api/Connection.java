@@ -85,6 +85,12 @@ final class Connection {
     return retrying(timeout, patience, (monitor, limit) -> ask(monitor, path, body, limit));
   }
 
+  /** As {@link #call}, for a read that a monitor also answers with the overdue gap alone. */
+  byte[] callEvenIfStalled(String path, Duration timeout, Duration patience) {
+    return retrying(
+        STREAM_READY, timeout, patience, (monitor, limit) -> ask(monitor, path, null, limit));
+  }
+
   /** Opens a stream, which ends if it is silent for as long as its start may take. */
   EventStream open(String path, Duration timeout, Duration patience) {
     return retrying(

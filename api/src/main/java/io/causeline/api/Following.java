@@ -47,14 +47,17 @@ final class Following {
     lineage = Feed.lineageOf(backend.ledger().view());
   }
 
-  /** Returns once this monitor is current, or has the overdue gap to show though it is not. */
-  static void awaitSomethingToGive(Backend backend) {
+  /**
+   * Returns the archive once this monitor is current, or none once it has the overdue gap to show.
+   */
+  static Optional<StoredFindings> awaitSomethingToGive(Backend backend) {
     try {
-      backend.ledger().archive().proven(() -> requireNoneUnstored(backend));
+      return Optional.of(backend.ledger().archive().proven(() -> requireNoneUnstored(backend)));
     } catch (UnavailableException stalled) {
       if (backend.overdueGaps(0).isEmpty()) {
         throw stalled;
       }
+      return Optional.empty();
     }
   }
 
@@ -73,14 +76,7 @@ final class Following {
       open = open(idle ? backend.ledger().archiveFromNow() : archive(), this::interruptForOverdue);
       open.await(wait);
     } catch (UnavailableException stalled) {
-      List<Change> parts =
-          overdue(Long.MAX_VALUE).stream().map(part -> Change.of(position(), part)).toList();
-      if (parts.isEmpty()) {
-        throw stalled;
-      }
-      // The reader will ask again at once.
-      Thread.sleep(Feed.LOOK_UP_MILLIS);
-      http.json(new Page(parts, position(), /* more= */ true, lineage));
+      http.json(overduePage(Long.MAX_VALUE, stalled));
       return;
     }
     Optional<InputStream> page = Optional.empty();
@@ -88,6 +84,27 @@ final class Following {
       page = turns.answer(() -> open.json(limit).getBytes(UTF_8));
     }
     http.result(page.get());
+  }
+
+  /** The next page of the list of gaps. It does not wait for a change. */
+  Page gaps(int limit) throws InterruptedException {
+    try {
+      return open(archive(), () -> requireNoneUnstored(backend)).gaps(limit);
+    } catch (UnavailableException stalled) {
+      return overduePage(position(), stalled);
+    }
+  }
+
+  private Page overduePage(long readThrough, UnavailableException stalled)
+      throws InterruptedException {
+    List<Change> parts =
+        overdue(readThrough).stream().map(part -> Change.of(position(), part)).toList();
+    if (parts.isEmpty()) {
+      throw stalled;
+    }
+    // The reader will ask again at once.
+    Thread.sleep(Feed.LOOK_UP_MILLIS);
+    return new Page(parts, position(), /* more= */ true, lineage, /* stalled= */ true);
   }
 
   /** Answers with server-sent events, until this monitor stops being current. */

@@ -13,6 +13,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.Story;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.report.outline.Outline;
 import io.causeline.wire.Sighting;
 import io.javalin.config.RoutesConfig;
@@ -20,6 +21,7 @@ import io.javalin.http.Context;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -179,9 +181,10 @@ final class ReadRoutes {
     throw Refusal.badInput("format must be json, mermaid or otlp");
   }
 
-  private void gaps(Context http) {
+  private void gaps(Context http) throws InterruptedException {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
-    Page page = listing(Query.text(http, "key"), feed(http, after(http)).gaps(limit));
+    Page all = new Following(backend, turns, http, after(http)).gaps(limit);
+    Page page = listing(Query.text(http, "key"), all);
     answer(http, Query.flag(http, "keys", true) ? page : withoutKeys(page));
   }
 
@@ -191,7 +194,7 @@ final class ReadRoutes {
         gaps.changes().stream()
             .filter(it -> value == null || lists(requireNonNull(it.gap()), value))
             .toList();
-    return new Page(changes, gaps.next(), gaps.more(), gaps.lineage());
+    return gaps.with(changes);
   }
 
   private static boolean lists(Gap gap, String value) {
@@ -206,12 +209,21 @@ final class ReadRoutes {
         gaps.changes().stream()
             .map(it -> Change.of(it.position(), requireNonNull(it.gap()).withKeys(null)))
             .toList();
-    return new Page(changes, gaps.next(), gaps.more(), gaps.lineage());
+    return gaps.with(changes);
   }
 
   private void gap(Context http) {
     String id = http.pathParam("id");
-    answer(http, archive().gap(id).orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
+    Optional<Gap> gap =
+        Following.awaitSomethingToGive(backend)
+            .map(current -> current.gap(id))
+            .orElseGet(
+                () ->
+                    backend.overdueGaps(0).stream()
+                        .filter(part -> part.id().equals(id))
+                        .findAny()
+                        .or(() -> archive().gap(id)));
+    answer(http, gap.orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
   }
 
   private void catalog(Context http) {
@@ -224,8 +236,11 @@ final class ReadRoutes {
   }
 
   private void coverage(Context http) {
-    awaitCurrent();
-    http.json(CheckedTimes.of(backend.ledger().view()));
+    LeftTriggers left =
+        Following.awaitSomethingToGive(backend)
+            .map(StoredFindings::leftTriggers)
+            .orElse(LeftTriggers.UNKNOWN);
+    http.json(CheckedTimes.of(backend.ledger().view(), left));
   }
 
   private void retention(Context http) {

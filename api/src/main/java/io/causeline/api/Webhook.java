@@ -210,7 +210,7 @@ final class Webhook implements Runnable {
     return true;
   }
 
-  private Notification notification(List<News> news) {
+  Notification notification(List<News> news) {
     return Notification.of(
         news, receiver.takesValues(), backend.ledger().view().rules(), page.root());
   }

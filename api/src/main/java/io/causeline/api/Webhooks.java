@@ -18,7 +18,13 @@ final class Webhooks implements AutoCloseable {
   /** The pause between calls, in which a flood gathers into one. */
   private static final long PAUSE_MILLIS = 1000;
 
-  private record Running(Webhook webhook, ScheduledExecutorService thread) {}
+  private record Running(
+      Webhook webhook, ScheduledExecutorService thread, ScheduledExecutorService overdueThread) {
+    void stop() {
+      thread.shutdownNow();
+      overdueThread.shutdownNow();
+    }
+  }
 
   private final Backend backend;
   private final PageAddress page;
@@ -57,7 +63,7 @@ final class Webhooks implements AutoCloseable {
     List<StoredWebhook> wanted = backend.ledger().view().webhooks();
     for (var each : Map.copyOf(added).entrySet()) {
       if (!wanted.contains(each.getKey())) {
-        each.getValue().thread().shutdownNow();
+        each.getValue().stop();
         Webhook old = each.getValue().webhook();
         // If only its #values has changed, its successor goes on with the ledger's count.
         boolean goesOn = wanted.stream().anyMatch(it -> it.id().equals(each.getKey().id()));
@@ -72,9 +78,20 @@ final class Webhooks implements AutoCloseable {
     var one =
         new Running(
             new Webhook(receiver, backend, page, System::nanoTime),
+            Executors.newSingleThreadScheduledExecutor(),
             Executors.newSingleThreadScheduledExecutor());
     running.add(one);
     repeat(one.webhook(), one.thread());
+    var overdue =
+        new OverdueCalls(
+            receiver,
+            one.webhook(),
+            backend,
+            () -> one.thread().execute(one.webhook()),
+            System::nanoTime);
+    var unused =
+        one.overdueThread()
+            .scheduleWithFixedDelay(overdue, 0, Feed.LOOK_UP_MILLIS, TimeUnit.MILLISECONDS);
     return one;
   }
 
@@ -93,6 +110,6 @@ final class Webhooks implements AutoCloseable {
   @Override
   public synchronized void close() {
     follower.shutdownNow();
-    running.forEach(it -> it.thread().shutdownNow());
+    running.forEach(Running::stop);
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.zip.InflaterInputStream;
@@ -71,6 +72,25 @@ class FeedTest {
       assertThat(page.get("next").asLong()).isEqualTo(7);
       assertThatThrownBy(() -> get(server, "changes?after=7&waitMs=1&kinds=report"))
           .hasMessageContaining("503");
+    }
+  }
+
+  @Test
+  void soDoesAReaderOfTheListOfGaps() throws Exception {
+    Gap gap = Samples.gap("overdue", true, List.of("paid"));
+    try (TestMonitor monitor = new TestMonitor(dir, "127.0.0.1:1", "127.0.0.1:2");
+        ApiServer server = monitor.serve()) {
+      monitor.overdue = List.of(gap);
+
+      JsonNode page = get(server, "gaps");
+      assertThat(page.at("/changes/0/gap/id").asText()).isEqualTo("overdue");
+      assertThat(page.get("stalled").asBoolean()).isTrue();
+      assertThat(get(server, "gaps/overdue").get("id").asText()).isEqualTo("overdue");
+      assertThat(get(server, "coverage").at("/left/rules")).isEmpty();
+      BlockingQueue<List<Gap>> seen = new LinkedBlockingQueue<>();
+      var whole = CompletableFuture.runAsync(() -> clientOf(server.port()).gaps(seen::add));
+      assertThat(seen.take()).containsExactly(gap);
+      assertThat(whole).as("the overdue gap alone never passes for the list").isNotCompleted();
     }
   }
 

@@ -135,7 +135,8 @@ class VersionsTest {
             OpenSince.UNKNOWN,
             Map.of(),
             List.of(),
-            held);
+            held,
+            Map.of());
     monitor.ledger().submit(findings).join();
   }
 

@@ -1,9 +1,13 @@
 package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
+import io.causeline.report.Gap;
 import io.causeline.report.Incident;
+import io.causeline.report.coverage.LeftTriggers;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,6 +17,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "gaps", description = "Show what was left unchecked, and why.")
 final class GapsCommand implements Callable<Integer> {
+  /** Each takes a tenth of a second. */
+  private static final int STALLS_WAITED_OUT = 3;
+
+  private final Set<String> shownEarly = new HashSet<>();
+  private int stalls;
+
   @Mixin ClusterOptions cluster;
 
   @Parameters(
@@ -31,14 +41,15 @@ final class GapsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ApiClient client = cluster.client();
     List<Incident> incidents =
-        Incident.of(client.gaps()).stream()
+        Incident.of(client.gaps(this::printWhileStalled)).stream()
             .filter(it -> id == null ? !onlyOpen || it.isOpen() : it.id().equals(id))
             .toList();
     if (id != null && (json || incidents.isEmpty())) {
       incidents = List.of(new Incident(id, List.of(client.gap(id))));
     }
+    LeftTriggers left = json || incidents.isEmpty() ? LeftTriggers.UNKNOWN : client.leftTriggers();
     for (Incident incident : incidents) {
-      print(incident, client);
+      print(incident, left, client);
     }
     if (incidents.isEmpty() && !json) {
       Out.line(onlyOpen ? "No open gaps" : "No gaps");
@@ -46,7 +57,20 @@ final class GapsCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  private void print(Incident incident, ApiClient client) {
+  /** The whole list follows once the ledger answers, with this gap as it is by then. */
+  private void printWhileStalled(List<Gap> overdue) {
+    if (id != null || ++stalls < STALLS_WAITED_OUT) {
+      return;
+    }
+    List<Gap> news = overdue.stream().filter(part -> shownEarly.add(part.id())).toList();
+    if (json) {
+      news.forEach(Out::json);
+    } else {
+      Incident.of(news).forEach(it -> Out.paragraph(ReportText.of(it)));
+    }
+  }
+
+  private void print(Incident incident, LeftTriggers left, ApiClient client) {
     if (json) {
       incident.parts().stream()
           .filter(part -> !onlyOpen || part.to() == null)
@@ -54,7 +78,7 @@ final class GapsCommand implements Callable<Integer> {
           .forEach(Out::json);
       return;
     }
-    Out.paragraph(ReportText.of(incident));
+    Out.paragraph(ReportText.of(incident, left));
     if (id != null) {
       incident.parts().stream()
           .flatMap(part -> client.withChains(part).suspects().stream())

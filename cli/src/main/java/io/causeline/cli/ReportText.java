@@ -8,6 +8,7 @@ import io.causeline.report.Incident;
 import io.causeline.report.Report;
 import io.causeline.report.Trace;
 import io.causeline.report.Triage;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.report.outline.Outline;
 import io.causeline.wire.Keys;
 import java.time.Instant;
@@ -103,8 +104,12 @@ final class ReportText {
     };
   }
 
-  /** The fault once, and then for each rule what else it left unchecked. */
   static String of(Incident incident) {
+    return of(incident, LeftTriggers.UNKNOWN);
+  }
+
+  /** The fault once, and then for each rule what else it left unchecked. */
+  static String of(Incident incident, LeftTriggers left) {
     Gap head = incident.head();
     List<Gap> others =
         incident.parts().stream().skip(1).filter(part -> !part.isWithdrawn()).toList();
@@ -127,8 +132,13 @@ final class ReportText {
           String more = !unnamed ? "" : named == 0 ? "not listed by key" : ", and unlisted ones";
           table.row(rule, all.from(), all.to() == null ? "" : all.to(), of + more);
         });
-    return of(head.withSuspects(incident.suspects()))
-        + (byRule.isEmpty() ? "" : "\n" + table.toString().indent(2));
+    ReportText page = heading(head.withSuspects(incident.suspects()));
+    left.in(incident).stream()
+        .filter(count -> count > 0)
+        .mapToObj(
+            count -> Text.count(count, "trigger") + " of its rules and time, seen and unchecked")
+        .forEach(count -> page.fact("left", count + (incident.isOpen() ? " so far" : "")));
+    return page.text + (byRule.isEmpty() ? "" : "\n" + table.toString().indent(2));
   }
 
   /** Readers hold a time against their own logs, and give it back to searches in cluster time. */
@@ -139,6 +149,10 @@ final class ReportText {
   }
 
   static String of(Gap gap) {
+    return heading(gap).text.toString();
+  }
+
+  private static ReportText heading(Gap gap) {
     ReportText page = new ReportText((gap.to() == null ? "OPEN GAP " : "GAP ") + gap.reason());
     page.fact("id", gap.id());
     page.fact("from", dated(gap.from(), gap.wallClocksAheadMs()));
@@ -154,7 +168,7 @@ final class ReportText {
     page.fact("key ranges", listed(gap.keyRanges()));
     page.fact("since", gap.isWithdrawn() ? "no report was late" : checkedLate(gap));
     page.fact("suspects", gap.suspects().isEmpty() ? null : suspectsByRule(gap));
-    return page.text.toString();
+    return page;
   }
 
   /** An incident's heading has the suspects of all its parts, which may be of other rules. */
@@ -170,11 +184,6 @@ final class ReportText {
 
   private static @Nullable String checkedLate(Gap gap) {
     long unchecked = gap.checkedLate().values().stream().mapToLong(Long::longValue).sum();
-    if (!gap.checkedLate().isEmpty() && gap.keys() != null) {
-      return "checked late in %s, which left %s unchecked"
-          .formatted(
-              Text.count(gap.checkedLate().size(), "key range"), Text.count(unchecked, "trigger"));
-    }
     return gap.checkedLate().isEmpty()
         ? null
         : "checked late in %d of %d key ranges, which left %s unchecked"

@@ -37,6 +37,8 @@ import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Totals;
 import io.causeline.report.ViolatedTrigger;
+import io.causeline.report.coverage.Judged;
+import io.causeline.report.coverage.Reviews;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Keys;
@@ -72,6 +74,7 @@ public final class Engine {
   private RuleEdition rules = RuleEdition.NONE;
   private List<NodeState> roster = List.of();
   private OpenSince openSince = OpenSince.UNKNOWN;
+  private Reviews reviews = Reviews.NONE;
   private Map<String, RuleCounts> counts = Map.of();
   private Set<String> openLosses = Set.of();
   private List<Outage> outages = List.of();
@@ -276,6 +279,11 @@ public final class Engine {
     hasLedger = true;
   }
 
+  /** Takes how far the ledger has reviewed its gaps. Without it, no coverage is stated. */
+  void stored(Reviews latest) {
+    reviews = latest;
+  }
+
   /** Takes how far the ledger has a partition, which an earlier owner may still move. */
   public void stored(int partition, long through) {
     checkedThrough.set(partition, through);
@@ -448,7 +456,7 @@ public final class Engine {
     return monitors.get(partition % monitors.size());
   }
 
-  private Situation situation() {
+  Situation situation() {
     return new Situation(
         time,
         time,
@@ -459,6 +467,7 @@ public final class Engine {
         checkedThrough,
         0,
         openSince,
+        reviews,
         counts,
         openLosses,
         unknownNames,
@@ -474,6 +483,7 @@ public final class Engine {
     final Map<Integer, Long> through = new HashMap<>();
     final Map<String, RuleCounts> added = new HashMap<>();
     final Map<Integer, Totals> totals = new HashMap<>();
+    final Map<Integer, Judged> coverage = new HashMap<>();
     OpenSince since = OpenSince.UNKNOWN;
 
     void add(Findings findings) {
@@ -484,6 +494,7 @@ public final class Engine {
       through.putAll(findings.checkedThrough());
       findings.counts().forEach((rule, more) -> added.merge(rule, more, RuleCounts::plus));
       findings.totals().forEach((at, stated) -> totals.merge(at, stated, Totals::then));
+      coverage.putAll(findings.coverage());
       since = since.then(findings.openSince());
     }
 
@@ -504,7 +515,16 @@ public final class Engine {
         openLosses = open;
       }
       return new Findings(
-          reports, List.copyOf(gaps.values()), cleared, through, added, since, totals, violated);
+          reports,
+          List.copyOf(gaps.values()),
+          cleared,
+          through,
+          added,
+          since,
+          totals,
+          violated,
+          List.of(),
+          coverage);
     }
   }
 }

@@ -78,7 +78,7 @@ final class Scene {
   private final Context context = new Context();
   private RuleEdition edition = RuleEdition.NONE;
   private final Map<String, Report> reports = new LinkedHashMap<>();
-  private final Map<String, Gap> gaps = new LinkedHashMap<>();
+  private final GapsInMemory gaps = new GapsInMemory();
   private final Set<String> cleared = new HashSet<>();
   private final CountBook counts = new CountBook();
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
@@ -203,7 +203,8 @@ final class Scene {
     findings
         .reports()
         .forEach(report -> reports.merge(report.id(), report, Report::grownWhileStored));
-    findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
+    findings.gaps().forEach(gaps::add);
+    gaps.review(findings.coverageBeyond(partition -> checkedThrough[partition]), engine);
     counts.add(findings);
     cleared.addAll(findings.cleared());
     openSince = openSince.after(findings, partition -> checkedThrough[partition]);
@@ -215,7 +216,7 @@ final class Scene {
     engine.stored(
         openSince,
         counts.byRule(),
-        gaps.values().stream()
+        gaps.all().stream()
             .filter(gap -> gap.to() == null && gap.isOfDeclaredLoss())
             .map(Gap::id)
             .collect(Collectors.toSet()));
@@ -311,7 +312,7 @@ final class Scene {
 
   /** The ledger hears this from another monitor. */
   void learn(Gap gap) {
-    gaps.merge(gap.id(), gap, Gap::mergedWith);
+    gaps.add(gap);
   }
 
   OpenSince openSince() {
@@ -327,12 +328,12 @@ final class Scene {
   }
 
   List<Gap> gaps() {
-    return List.copyOf(gaps.values());
+    return List.copyOf(gaps.all());
   }
 
   /** Those that have been neither cleared nor reported. */
   List<Report> suspects() {
-    return gaps.values().stream()
+    return gaps.all().stream()
         .flatMap(gap -> gap.suspects().stream())
         .filter(suspect -> !cleared.contains(suspect.id()) && !reports.containsKey(suspect.id()))
         .toList();
@@ -348,7 +349,7 @@ final class Scene {
 
   /** Whether a gap says that this shipment's trigger, on this node at this time, is unchecked. */
   boolean isUnderGap(Node node, String rule, long shipment, Instant at) {
-    return gaps.values().stream()
+    return gaps.all().stream()
         .filter(gap -> gap.nodes() == null || gap.nodes().contains(node.state.name()))
         .filter(gap -> gap.rules().contains(rule) && !gap.from().isAfter(at))
         .filter(gap -> gap.to() == null || !gap.to().isBefore(at))

@@ -14,7 +14,6 @@ import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Suspects that are in no checkpoint are cleared by the next owner, which reads the ledger. */
 class SuspectsAtTakeoverTest {
@@ -89,9 +88,8 @@ class SuspectsAtTakeoverTest {
     IntStream.range(0, Keys.PARTITIONS).forEach(at -> scene.engine.noteSuspects(at, stored));
   }
 
-  /** The open find core-6-twice. */
+  /** The find core-6-twice. */
   @Test
-  @ExpectedToFail(value = "core-6-twice", withExceptions = AssertionError.class)
   void theyAreClearedThoughTheNextOwnerDiesBeforeItHasReadThem() {
     suspectCorrectFlows(100);
     scene.west.becomes(Status.LIVE);

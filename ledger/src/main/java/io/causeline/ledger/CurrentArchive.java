@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.ledger.store.Database;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,11 @@ public final class CurrentArchive implements StoredFindings {
   @Override
   public List<SetVersion> versionsOf(String set, int textOf) {
     return query(archive -> archive.versionsOf(set, textOf));
+  }
+
+  @Override
+  public LeftTriggers leftTriggers() {
+    return query(StoredFindings::leftTriggers);
   }
 
   @Override

@@ -145,6 +145,14 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> noteReaches(Map<Integer, Long> bySerial);
 
+  /**
+   * Keeps on record parts of the overdue gap that this monitor has shown ahead of the ledger. It is
+   * never given up.
+   *
+   * @param shownIn the view from which they were derived
+   */
+  CompletableFuture<Void> keepShown(List<Gap> parts, View shownIn);
+
   /** For each monitor that waits to take a vote, whose it is. */
   Map<String, String> successors();
 

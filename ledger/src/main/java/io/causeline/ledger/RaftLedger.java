@@ -292,6 +292,12 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> keepShown(List<Gap> parts, View shownIn) {
+    return enqueue(Codec.write(Command.KeepShown.of(parts, shownIn)), Urgency.FIRST)
+        .thenApply(done -> null);
+  }
+
+  @Override
   public CompletableFuture<Void> noteReaches(Map<Integer, Long> bySerial) {
     return write(new Command.NoteReaches(bySerial));
   }

@@ -5,6 +5,7 @@ import io.causeline.ledger.store.Codec;
 import io.causeline.ledger.store.Position;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.util.List;
@@ -37,7 +38,8 @@ public final class RemoteArchive implements StoredFindings {
     CATALOG,
     VERSIONS,
     SETS,
-    REFUSED
+    REFUSED,
+    LEFT
   }
 
   /** {@code text} is an id, or a search's page. */
@@ -74,17 +76,31 @@ public final class RemoteArchive implements StoredFindings {
       List<Sighting> catalog,
       List<SetVersion> versions,
       List<String> sets,
-      Map<String, String> links) {
+      Map<String, String> links,
+      LeftTriggers left) {
+    Answer(LeftTriggers left) {
+      this(List.of(), null, List.of(), null, List.of(), List.of(), List.of(), Map.of(), left);
+    }
+
     Answer(
         List<Sighting> catalog,
         List<SetVersion> versions,
         List<String> sets,
         Map<String, String> links) {
-      this(List.of(), null, List.of(), null, catalog, versions, sets, links);
+      this(List.of(), null, List.of(), null, catalog, versions, sets, links, LeftTriggers.UNKNOWN);
     }
 
     Answer(List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {
-      this(items, page, groups, refusal, List.of(), List.of(), List.of(), Map.of());
+      this(
+          items,
+          page,
+          groups,
+          refusal,
+          List.of(),
+          List.of(),
+          List.of(),
+          Map.of(),
+          LeftTriggers.UNKNOWN);
     }
   }
 
@@ -185,6 +201,11 @@ public final class RemoteArchive implements StoredFindings {
     return ask(Kind.CATALOG, null, 0, 0, null).catalog();
   }
 
+  @Override
+  public LeftTriggers leftTriggers() {
+    return ask(Kind.LEFT, null, 0, 0, null).left();
+  }
+
   /** The voter's end. */
   public static byte[] answer(byte[] json, Replica replica) throws IOException {
     Question asked = Codec.read(json, Question.class);
@@ -226,6 +247,7 @@ public final class RemoteArchive implements StoredFindings {
       case VERSIONS ->
           new Answer(
               List.of(), archive.versionsOf(id, (int) asked.sequence()), List.of(), Map.of());
+      case LEFT -> new Answer(archive.leftTriggers());
       case LINKS -> new Answer(List.of(), List.of(), List.of(), archive.links());
       case GROUP_OF -> new Answer(List.of(), null, archive.groupOf(id).stream().toList(), null);
       case SUSPECT_GROUPS ->

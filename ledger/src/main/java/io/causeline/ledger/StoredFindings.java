@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.ledger.store.Codec;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Sighting;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -94,6 +95,9 @@ public interface StoredFindings {
 
   /** The kinds, messages and fields that agents have seen. */
   List<Sighting> catalog();
+
+  /** As the partitions' coverage has them. */
+  LeftTriggers leftTriggers();
 
   /** A set's latest versions, oldest first. Only the version {@code textOf} has its text. */
   List<SetVersion> versionsOf(String set, int textOf);

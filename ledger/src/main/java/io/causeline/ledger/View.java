@@ -5,6 +5,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.coverage.Reviews;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +46,7 @@ public record View(
     Map<String, Integer> nodeByRun,
     List<Long> checkedThrough,
     OpenSince openSince,
+    Reviews reviews,
     Overdue overdue,
     Map<String, RuleCounts> counts,
     Map<String, Meter> meters,

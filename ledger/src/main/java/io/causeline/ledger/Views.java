@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.coverage.Reviews;
 import io.causeline.wire.Keys;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ public final class Views {
             Map.of(),
             Collections.nCopies(Keys.PARTITIONS, 0L),
             OpenSince.UNKNOWN,
+            Reviews.NONE,
             Overdue.NONE,
             Map.of(),
             Map.of(),
@@ -122,6 +124,7 @@ public final class Views {
         nodeByRun,
         state.checkedThrough(),
         state.openSince(),
+        state.reviews(),
         state.overdue(),
         state.counts(),
         state.meters(),

@@ -30,6 +30,7 @@ class ViewsTest {
         state.nodeByRun(),
         state.checkedThrough(),
         state.openSince(),
+        state.reviews(),
         state.overdue(),
         state.counts(),
         state.meters(),

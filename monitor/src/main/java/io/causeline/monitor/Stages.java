@@ -80,6 +80,7 @@ public final class Stages {
   final Runaways runaways;
 
   final HeapPool heap;
+  private final ShownParts shownParts = new ShownParts();
   private final HeapPool.Share pieceIndex;
   private final Machine machine;
   private final Exchange exchange;
@@ -228,7 +229,9 @@ public final class Stages {
 
   /** Any thread may ask. */
   public ShownOverdue overdue(View view) {
-    return ShownOverdue.of(around, view, listeningSince());
+    ShownOverdue shown = ShownOverdue.of(around, view, listeningSince());
+    shownParts.keep(shown, view, around.ledger());
+    return shown;
   }
 
   /** It is fresher than the standing. Any thread may ask. */

@@ -2,8 +2,11 @@ package io.causeline.report;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.causeline.report.coverage.Judged;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
  * What a monitor has found since it last said. The ledger stores it as a whole and in order, so
@@ -15,6 +18,7 @@ import java.util.Map;
  * @param totals by partition, its triggers and verdicts
  * @param violated like the reports, they go to the ledger apart from the rest
  * @param held for each clause and version, an example now and then
+ * @param coverage by partition, with its {@code checkedThrough}, if the ledger wants it
  */
 public record Findings(
     List<Report> reports,
@@ -25,15 +29,17 @@ public record Findings(
     OpenSince openSince,
     Map<Integer, Totals> totals,
     @JsonIgnore List<ViolatedTrigger> violated,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<HeldTrigger> held) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<HeldTrigger> held,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Judged> coverage) {
   /** An entry that an earlier release wrote has no totals. */
   public Findings {
     totals = totals == null ? Map.of() : totals;
     violated = violated == null ? List.of() : violated;
     held = held == null ? List.of() : held;
+    coverage = coverage == null ? Map.of() : coverage;
   }
 
-  /** Findings that name no held trigger. */
+  /** Findings that name no held trigger, and state no coverage. */
   public Findings(
       List<Report> reports,
       List<Gap> gaps,
@@ -43,7 +49,17 @@ public record Findings(
       OpenSince openSince,
       Map<Integer, Totals> totals,
       List<ViolatedTrigger> violated) {
-    this(reports, gaps, cleared, checkedThrough, counts, openSince, totals, violated, List.of());
+    this(
+        reports,
+        gaps,
+        cleared,
+        checkedThrough,
+        counts,
+        openSince,
+        totals,
+        violated,
+        List.of(),
+        Map.of());
   }
 
   /** Findings that name no violated trigger. */
@@ -83,7 +99,8 @@ public record Findings(
         openSince,
         totals,
         List.of(),
-        held);
+        held,
+        coverage);
   }
 
   /** Findings that say nothing of open matches. */
@@ -94,5 +111,14 @@ public record Findings(
       Map<Integer, Long> checkedThrough,
       Map<String, RuleCounts> counts) {
     this(reports, gaps, cleared, checkedThrough, counts, OpenSince.UNKNOWN);
+  }
+
+  /** The coverage that counts. That of an owner who is behind the ledger does not. */
+  public Map<Integer, Judged> coverageBeyond(IntToLongFunction storedThrough) {
+    Map<Integer, Judged> current = new TreeMap<>(coverage);
+    current
+        .keySet()
+        .removeIf(it -> checkedThrough.getOrDefault(it, 0L) < storedThrough.applyAsLong(it));
+    return current;
   }
 }

@@ -29,6 +29,12 @@ public record Incident(String id, List<Gap> parts) {
     return parts.get(0);
   }
 
+  /** Its parts, but for a warning that has been withdrawn. */
+  public List<Gap> shownParts() {
+    List<Gap> standing = parts.stream().filter(part -> !part.isWithdrawn()).toList();
+    return standing.isEmpty() ? parts.subList(0, 1) : standing;
+  }
+
   public boolean isOpen() {
     return parts.stream().anyMatch(part -> part.to() == null);
   }

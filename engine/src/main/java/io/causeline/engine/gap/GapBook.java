@@ -2,7 +2,6 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
-import io.causeline.engine.host.Situation;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NodesById;
@@ -17,7 +16,6 @@ import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
-import io.causeline.report.Times;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
@@ -48,23 +46,6 @@ public final class GapBook {
   private final List<Flagged> unchecked = new ArrayList<>();
 
   private record Flagged(Unchecked trigger, long lateCheck) {}
-
-  /**
-   * The gaps of one turn.
-   *
-   * @param lateCheckers by id, as bits, the partitions that will check a gap's triggers again. It
-   *     lacks the gaps of nodes, which concern all partitions
-   */
-  public record Stated(List<Gap> gaps, Map<String, Long> lateCheckers) {
-    public boolean awaitsLateCheck(Gap gap, int partition) {
-      Long partitions = lateCheckers.get(gap.id());
-      return partitions != null
-          ? (partitions & 1L << partition) != 0
-          : gap.keyRanges() == null
-              && gap.keys() == null
-              && (gap.isOfDeclaredLoss() || gap.incident() != null);
-    }
-  }
 
   public GapBook(Plan plan, NodesById roster) {
     this.plan = plan;
@@ -233,9 +214,6 @@ public final class GapBook {
         (from, rules) -> {
           if (roster.anyRanBetween(from, stretch.to())) {
             String id = Ids.of(stretch.cause().text(), rules, stretch.to() / (2 * SECOND));
-            if (stretch.cause().kind() != LossCause.Kind.FORGOTTEN) {
-              gaps.noteLateCheckers(id, 1L << partition);
-            }
             gaps.state(
                 id,
                 rules,
@@ -246,40 +224,6 @@ public final class GapBook {
                 List.of());
           }
         });
-  }
-
-  /**
-   * Flags the triggers of a closed gap that may still be open in a partition, under an id that no
-   * earlier owner of it knows. Only the ledger has that gap's keys, so this one is for all.
-   */
-  public void addAnew(Gap gap, int partition, Situation situation) {
-    long to = Times.micros(Objects.requireNonNull(gap.to()));
-    long covered = situation.checkedThrough().get(partition);
-    uncovered(gap.rules(), Times.micros(gap.from()), to, partition, covered, situation.openSince())
-        .forEach(
-            (from, rules) -> {
-              String id = Ids.of(gap.id(), rules, situation.now() / SECOND);
-              gaps.noteLateCheckers(id, 1L << partition);
-              gaps.statePart(id, gap.startingAt(Times.instant(from)), rules, partition);
-            });
-  }
-
-  /** The same for the triggers that a node's missing pieces hold. */
-  public void addAnew(Loss hole, int partition, Situation situation) {
-    String node = roster.nameOf(hole.node());
-    Reason reason = Reason.ofSilence(node);
-    var gap =
-        new Gap(
-            Ids.of("hole", hole.node(), hole.from() / SECOND),
-            List.of(),
-            Times.instant(hole.from()),
-            Times.instant(hole.to()),
-            reason.text(),
-            List.of(node),
-            null,
-            null,
-            List.of());
-    addAnew(gap.causedBy(reason.cause()), partition, situation);
   }
 
   /** These rules, or all if there are none, by their first trigger that may be uncovered. */
@@ -380,7 +324,7 @@ public final class GapBook {
    *
    * @param checkedThrough as readers have been told it
    */
-  public Stated take(Set<String> openLosses, long checkedThrough) {
+  public List<Gap> take(Set<String> openLosses, long checkedThrough) {
     nodeGaps.stateDeclared(openLosses);
     unchecked.forEach(this::file);
     unchecked.clear();
@@ -394,22 +338,7 @@ public final class GapBook {
         .filter(Objects::nonNull)
         .forEach(taken::add);
     passed.endTurn();
-    return new Stated(taken, gaps.takeLateCheckers());
-  }
-
-  /** The id of the open gap of a node that is silent. */
-  public static String idOfSilence(NodeState node) {
-    return Gap.idOfSilence(node.id(), node.since());
-  }
-
-  /** By node, the earliest start of the silences whose gaps have these ids. */
-  public static Map<Integer, Long> silencesAmong(Set<String> ids) {
-    return NodeGaps.silencesAmong(ids);
-  }
-
-  /** The start that this monitor has stated of a gap that is open, or {@code Long.MAX_VALUE}. */
-  public long startOfOpen(String id) {
-    return passed.startOfOpen(id);
+    return taken;
   }
 
   private long earliestUnsettled(long checkedThrough) {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class Gaps {
   private final Progress progress;
   private final Map<String, Gap> unsaid = new LinkedHashMap<>();
-  private final Map<String, Long> lateCheckers = new LinkedHashMap<>();
 
   /** Which triggers of its time a gap is for. Null stands for all. */
   record Extent(
@@ -83,27 +82,6 @@ final class Gaps {
     return gap;
   }
 
-  /** States some of a gap under another id, for all the keys of one partition. */
-  void statePart(String id, Gap whole, List<String> rules, int partition) {
-    var part =
-        new Gap(
-            id,
-            rules,
-            whole.from(),
-            whole.to(),
-            whole.reason(),
-            whole.nodes(),
-            null,
-            List.of(partition),
-            List.of(),
-            whole.incident(),
-            Map.of(),
-            false,
-            whole.cause(),
-            0);
-    unsaid.merge(id, part, Gap::mergedWith);
-  }
-
   /** States an open gap again, for other rules. */
   Gap restate(Gap open, List<String> rules) {
     var gap =
@@ -124,16 +102,6 @@ final class Gaps {
             0);
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
-  }
-
-  void noteLateCheckers(String id, long partitions) {
-    lateCheckers.merge(id, partitions, (one, other) -> one | other);
-  }
-
-  Map<String, Long> takeLateCheckers() {
-    Map<String, Long> taken = Map.copyOf(lateCheckers);
-    lateCheckers.clear();
-    return taken;
   }
 
   List<Gap> take() {

@@ -97,18 +97,6 @@ final class NodeGaps {
     }
   }
 
-  /** By node, the earliest start of the silences whose gaps have these ids. */
-  static Map<Integer, Long> silencesAmong(Set<String> ids) {
-    Map<Integer, Long> starts = new HashMap<>();
-    for (String id : ids) {
-      if (id.startsWith(Gap.SILENCE)) {
-        String[] parts = id.substring(Gap.SILENCE.length()).split("-", 2);
-        starts.merge(Integer.parseInt(parts[0]), Long.parseLong(parts[1]), Math::min);
-      }
-    }
-    return starts;
-  }
-
   /** Closes a silence's gap if the monitors that opened it were gone when it ended. */
   private void closeIfOver(int id, long since) {
     NodeState node = roster.get(id);
@@ -295,7 +283,8 @@ final class NodeGaps {
       if (!id.startsWith(Gap.SILENCE)) {
         others.add(id);
       } else if (!latest.containsKey(id)) {
-        silencesAmong(Set.of(id)).forEach(this::closeIfOver);
+        String[] parts = id.substring(Gap.SILENCE.length()).split("-", 2);
+        closeIfOver(Integer.parseInt(parts[0]), Long.parseLong(parts[1]));
       }
     }
     declared.stored(others);

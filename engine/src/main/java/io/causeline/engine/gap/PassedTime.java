@@ -71,10 +71,6 @@ final class PassedTime {
         && nodes.stream().noneMatch(nodesWithNews::contains);
   }
 
-  long startOfOpen(String id) {
-    return statedOpen.getOrDefault(id, Long.MAX_VALUE);
-  }
-
   void endTurn() {
     nodesWithNews.clear();
   }

@@ -140,7 +140,7 @@ final class TriggerGaps {
           subject.reason(),
           extent,
           List.copyOf(suspects));
-      gaps.noteLateCheckers(id, subject.lateCheck == 0 ? 0 : ranges.toLongArray()[0]);
+
       suspects.clear();
       if (keys != null) {
         keys.clear();

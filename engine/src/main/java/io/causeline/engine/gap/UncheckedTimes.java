@@ -4,11 +4,9 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.report.Gap;
-import io.causeline.report.Times;
+import io.causeline.report.coverage.JudgedRule;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +20,9 @@ import java.util.stream.Collectors;
 public final class UncheckedTimes {
   private static final long SECOND = 1_000_000;
   private static final int SECONDS_MAX = 256;
+
+  /** Of all rules together, which bounds the size of a partition's coverage. */
+  private static final int SECONDS_STATED_MAX = 4_096;
 
   private static final class OfRule {
     final NavigableMap<Long, Long> bySecond = new TreeMap<>();
@@ -68,16 +69,23 @@ public final class UncheckedTimes {
     uncountedThrough = time;
   }
 
-  public boolean hasCountedSince(long time) {
+  private boolean hasCountedSince(long time) {
     return time > uncountedThrough;
   }
 
-  /** At least as many as lie under the gap, if it {@link #hasCountedSince} the gap's start. */
-  public long under(Gap gap) {
-    Instant end = gap.to();
-    long from = Times.micros(gap.from()) / SECOND;
-    long to = end == null ? Long.MAX_VALUE : Math.max(from, Times.micros(end) / SECOND);
-    return gap.rules().stream().mapToLong(rule -> inSeconds(rule, from, to)).sum();
+  /** Its counts for some rules, given the time after which each was judged in its present form. */
+  public Map<String, JudgedRule> of(Map<String, Long> judgedAfter) {
+    int secondsMax = Math.max(1, SECONDS_STATED_MAX / Math.max(1, byRule.size()));
+    Map<String, JudgedRule> rules = new HashMap<>();
+    judgedAfter.forEach(
+        (rule, time) -> {
+          OfRule own = byRule.getOrDefault(rule, new OfRule());
+          long after = Math.max(time, uncountedThrough);
+          rules.put(
+              rule,
+              JudgedRule.of(after, own.earlier, own.earlierThrough, own.bySecond, secondsMax));
+        });
+    return rules;
   }
 
   /** Whether it is sure that no trigger of a rule at this time was left. */

@@ -5,6 +5,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.coverage.Reviews;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ public record Situation(
     List<Long> checkedThrough,
     long flaggedThrough,
     OpenSince openSince,
+    Reviews reviews,
     Map<String, RuleCounts> counts,
     Set<String> openLosses,
     Map<String, Set<String>> unknownNames,

@@ -649,7 +649,11 @@ final class TriggerLifecycle {
   }
 
   private void flag(Trial trial, Doubt doubt, @Nullable Report suspect) {
-    if (suspect != null || !TriggerState.of(row.use(trial.use)).isUnderGap()) {
+    boolean isFirst = !TriggerState.of(row.use(trial.use)).isUnderGap();
+    if (isFirst) {
+      key.scope.output.left.add(trial.check.rule.name(), trial.clock, trial.clock, 1);
+    }
+    if (isFirst || suspect != null) {
       Loss culprit = suspicion.culprit(trial, doubt);
       // The first pass may have put this trigger aside, or have left its suspect to the late one.
       boolean isNews =

@@ -22,7 +22,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -503,12 +502,7 @@ public final class Coverage {
 
   /** Whether some node may have read events of this time or later without a clause's rule. */
   public boolean wasBlind(Check check, long from) {
-    return wasBlind(check.installed.since(), from);
-  }
-
-  /** The same for a version of the rules. */
-  public boolean wasBlind(int version, long from) {
-    return from <= blindThrough(version);
+    return from <= blindThrough(check.installed.since());
   }
 
   /** Whether an event of the slot happened that is never recorded, and so is in nobody's past. */
@@ -533,7 +527,7 @@ public final class Coverage {
   }
 
   /** The last time at which some node ran a plan from before this version. */
-  private long blindThrough(int since) {
+  public long blindThrough(int since) {
     if (known.planUsedThrough.isEmpty() || known.planUsedThrough.firstKey() >= since) {
       return Long.MIN_VALUE;
     }
@@ -560,14 +554,10 @@ public final class Coverage {
         || known.losses.hide(Hidden.SLICES, from, to);
   }
 
-  /** Whether one of the losses of records in this time passes a test. */
-  public boolean lacksRecords(long from, long to, Predicate<Loss> counted) {
-    return lossesOfRecords(from, to).anyMatch(counted);
-  }
-
-  public Stream<Loss> lossesOfRecords(long from, long to) {
-    return Stream.of(Hidden.EVENTS, Hidden.STEPS, Hidden.OWED)
-        .flatMap(hidden -> known.losses.all(hidden, from, to).stream());
+  /** All that {@link #lacksRecords} and {@link #lacksState} go by. */
+  public Stream<Loss> lossesOfRecordsOrState() {
+    return Stream.of(Hidden.EVENTS, Hidden.STEPS, Hidden.OWED, Hidden.SLICES, Hidden.STATE)
+        .flatMap(hidden -> known.losses.all(hidden).stream());
   }
 
   /** As {@link ClockErrors#fallSince}, and a loss that counts for the viewer may hide a fall. */

@@ -4,6 +4,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A bounded set of inclusive spans of time. When it is full, the oldest spans run together. */
@@ -56,6 +57,10 @@ public final class Intervals {
     }
     Map.Entry<Long, Long> span = endByStart.floorEntry(to);
     return span != null && span.getValue() >= from;
+  }
+
+  void forEach(BiConsumer<Long, Long> startAndEnd) {
+    endByStart.forEach(startAndEnd);
   }
 
   long latest() {

@@ -3,6 +3,7 @@ package io.causeline.engine.loss;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +59,15 @@ final class LossStore {
     return times != null && times.overlaps(from, to);
   }
 
-  List<Loss> all(Hidden hidden, long from, long to) {
-    return ofNodes(hidden).all(from, to);
+  /** For what has no subject. */
+  List<Loss> all(Hidden hidden) {
+    Intervals times = fleetWide.get(hidden);
+    if (times == null) {
+      return ofNodes(hidden).all(0, Long.MAX_VALUE);
+    }
+    List<Loss> losses = new ArrayList<>();
+    times.forEach((from, to) -> losses.add(Loss.of(hidden, from, to)));
+    return losses;
   }
 
   boolean namesNode(int node) {

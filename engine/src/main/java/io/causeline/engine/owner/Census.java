@@ -23,7 +23,6 @@ final class Census {
   private final int partition;
   private long takenAt;
   private OpenSince unstated = OpenSince.UNKNOWN;
-  private OpenSince latest = OpenSince.UNKNOWN;
 
   Census(int partition) {
     this.partition = partition;
@@ -61,14 +60,7 @@ final class Census {
           .computeIfAbsent(check.rule.name(), unused -> new HashMap<>())
           .merge(partition, Math.min(through, Visit.oldestOpenTrigger(survey, check)), Math::min);
     }
-    latest = new OpenSince(byRule);
-    unstated = latest;
-  }
-
-  /** Whether a gap that goes by these times would reach all the open matches that it has found. */
-  boolean isWithin(OpenSince stored) {
-    return latest.byRule().keySet().stream()
-        .allMatch(rule -> stored.get(rule, partition) <= latest.get(rule, partition));
+    unstated = new OpenSince(byRule);
   }
 
   private static List<Check> lifelong(Plan plan) {

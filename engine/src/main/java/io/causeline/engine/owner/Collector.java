@@ -2,25 +2,20 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.loss.Doubt;
-import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.plan.Plan;
 import io.causeline.report.Findings;
-import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.Totals;
 import io.causeline.report.ViolatedTrigger;
+import io.causeline.report.coverage.Judged;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
 final class Collector {
@@ -29,7 +24,7 @@ final class Collector {
   private final Tally tally;
   private final Questions questions;
   private final LateChecking lateChecking;
-  private final LateProof lateProof;
+
   private final HeldVersions heldVersions;
 
   /**
@@ -37,22 +32,13 @@ final class Collector {
    */
   private long told;
 
-  /** The partitions say together which gaps they have checked late, and not too often. */
-  private long checkedLateStatedAt;
-
-  Collector(
-      Plan plan,
-      GapBook gaps,
-      Tally tally,
-      Questions questions,
-      LateChecking lateChecking,
-      LateProof lateProof) {
+  Collector(Plan plan, GapBook gaps, Tally tally, Questions questions, LateChecking lateChecking) {
     this.plan = plan;
     this.gaps = gaps;
     this.tally = tally;
     this.questions = questions;
     this.lateChecking = lateChecking;
-    this.lateProof = lateProof;
+
     heldVersions = new HeldVersions(plan);
   }
 
@@ -67,8 +53,9 @@ final class Collector {
     List<String> cleared = new ArrayList<>();
     Map<Integer, Long> checkedThrough = new HashMap<>();
     Map<Integer, Totals> totals = new HashMap<>();
+    Map<Integer, Judged> coverage = new HashMap<>();
     OpenSince openSince = OpenSince.UNKNOWN;
-    List<Partition> collected = new ArrayList<>();
+
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), told, gaps);
       if (partition.debts.isEmpty() && !partition.pass.hasNews) {
@@ -91,16 +78,15 @@ final class Collector {
         openSince =
             openSince.then(
                 partition.census.take(partition.pass.rows, plan, partition.settledThrough()));
+        Judged judged = partition.coverage.next(partition, plan, situation);
+        if (judged != null) {
+          coverage.put(partition.number, judged);
+        }
       }
-      collected.add(partition);
-    }
-    // A late pass that ends now must know this turn's gaps too, or they would never be called
-    // checked.
-    List<Gap> newGaps = takeGaps(all, situation);
-    for (Partition partition : collected) {
       Pass first = partition.pass;
       lateChecking.review(partition, all, situation.rosterTime());
       if (first.isClosed()) {
+        partition.coverage.takeOverLate(situation);
         // The ledger must know what the late pass has opened before a gap is called checked.
         openSince =
             openSince.then(
@@ -109,65 +95,19 @@ final class Collector {
     }
     return new Findings(
         reports,
-        withCheckedLate(newGaps, all, situation),
+        gaps.take(situation.openLosses(), told),
         cleared,
         checkedThrough,
         tally.take(),
         openSince,
         totals,
         violated,
-        heldVersions.take(all, situation));
+        heldVersions.take(all, situation),
+        coverage);
   }
 
   private long covered(Partition partition) {
     return Math.max(partition.covered, told);
-  }
-
-  private List<Gap> takeGaps(List<Partition> all, Situation situation) {
-    GapBook.Stated stated = gaps.take(situation.openLosses(), told);
-    for (Partition partition : stated.gaps().isEmpty() ? List.<Partition>of() : all) {
-      for (Snapshot snapshot : partition.debts.snapshots()) {
-        snapshot.gaps.noteStatedAfter(partition.gapPosition);
-        stated.gaps().forEach(gap -> snapshot.gaps.note(gap, stated, partition.number));
-      }
-    }
-    return stated.gaps();
-  }
-
-  private List<Gap> withCheckedLate(List<Gap> newGaps, List<Partition> all, Situation situation) {
-    Map<String, Gap> byId = new LinkedHashMap<>();
-    newGaps.forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
-    boolean isTime =
-        all.stream().allMatch(partition -> partition.checkedGaps.isEmpty())
-            || situation.now() - checkedLateStatedAt >= Timing.RETRY
-            || all.stream().allMatch(partition -> partition.latePass == null);
-    checkedLateStatedAt = isTime ? situation.now() : checkedLateStatedAt;
-    for (Partition partition : all) {
-      // A gap can gain an unchecked trigger without growing, so its number is said again.
-      Stream<Gap> restated = newGaps.stream().filter(partition.checkedGaps::isDone);
-      List<Gap> due =
-          isTime && leaderKnowsOpenMatches(partition, situation)
-              ? partition.checkedGaps.takeDue(partition.pass)
-              : List.of();
-      Stream.concat(restated, due.stream()).forEach(gap -> addCheckedLate(gap, partition, byId));
-    }
-    return List.copyOf(byId.values());
-  }
-
-  /** Until it does, a match that a late pass has opened has only its old gap if checking stalls. */
-  private boolean leaderKnowsOpenMatches(Partition partition, Situation situation) {
-    return partition.checkedGaps.isEmpty()
-        || (partition.census.isWithin(situation.openSince()) && partition.covered >= told);
-  }
-
-  private void addCheckedLate(Gap gap, Partition partition, Map<String, Gap> byId) {
-    OptionalLong left = lateProof.leftUnder(gap, partition);
-    left.ifPresent(
-        count -> byId.merge(gap.id(), gap.checkedLateIn(partition.number, count), Gap::mergedWith));
-    if (left.orElse(1) > 0) {
-      // The next late pass may leave fewer.
-      partition.debts.snapshots().forEach(snapshot -> snapshot.gaps.keep(gap));
-    }
   }
 
   private void collect(

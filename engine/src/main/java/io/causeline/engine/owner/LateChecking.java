@@ -200,7 +200,7 @@ final class LateChecking {
     Snapshot early = passes.snapshotBeforeRecovery(partition, from);
     if (early != null) {
       stop(partition);
-      partition.debts.snapshots().forEach(later -> early.gaps.addAll(later.gaps));
+
       add(partition, early);
       partition.debts.oweSince(early, ended, partition.pass.moment.frontier());
     }
@@ -298,15 +298,13 @@ final class LateChecking {
           && (trigger.doubt() == Doubt.COSTLY || trigger.doubt() == Doubt.FLOOD)) {
         debts.gaveUpSearch(pass.moment.frontier(), pacing.mayGiveWay());
       }
-      pass.scope.output.left.add(trigger.rule(), trigger.clock(), trigger.clock(), 1);
+
       partition.latePassLeftSome |= pass.scope.isLate;
     }
     if (pass.scope.isLate || debts.isEmpty()) {
       return 0;
     }
-    long from = Objects.requireNonNullElse(debts.start(), debts.snapshots().get(0)).slice;
-    // An earlier owner may have had the same snapshot, and have called its own gaps checked.
-    return debts.owesAny() ? Math.max(from, Slices.of(partition.adoptedAt)) : from;
+    return Objects.requireNonNullElse(debts.start(), debts.snapshots().get(0)).slice;
   }
 
   /** Makes a late pass due for each node that was waited for, and has returned or ended. */
@@ -391,6 +389,7 @@ final class LateChecking {
     late.rows.arena().takesOnlySpareMemory = true;
     late.stopsAt = partition.debts.stopsAt();
     partition.latePassLeftSome = false;
+    partition.coverage.willReplaceFrom(Slices.firstMicro(from.slice));
     partition.latePass = late;
     partition.lateFrom = from;
     partition.debts.latePassBegins();
@@ -438,9 +437,6 @@ final class LateChecking {
     partition.pass = late;
     partition.latePass = null;
     partition.lateFrom = null;
-    partition.checkedGaps.add(from.gaps.closed(), partition.covered);
-    // Other monitors may have widened those gaps, which were read and passed over meanwhile.
-    partition.gapPosition = Math.min(partition.gapPosition, from.gaps.position());
     partition.debts.latePassTookOver(from);
   }
 }

@@ -36,10 +36,7 @@ final class Partition {
   /** Whether the present late pass has left any trigger unchecked. */
   boolean latePassLeftSome;
 
-  final CheckedGaps checkedGaps = new CheckedGaps();
-
-  /** As {@link StoredGaps#position}. */
-  long gapPosition;
+  final CoverageStatements coverage;
 
   /** How far the pass had come that it began with here, and when that was. */
   final long restoredThrough;
@@ -69,6 +66,7 @@ final class Partition {
     number = pass.scope.partition;
     suspects = pass.scope.suspects;
     census = new Census(number);
+    coverage = new CoverageStatements(number);
     covered = checkedThrough;
     adoptedThrough = checkedThrough;
     restoredThrough = Slices.firstMicro(pass.nextSlice);
@@ -83,11 +81,6 @@ final class Partition {
   /** The same if all the silent nodes return. */
   long mayOweFrom() {
     return debts.isEmpty() ? Long.MAX_VALUE : debts.snapshots().get(0).slice;
-  }
-
-  /** Whether it owes a late pass, or has yet to say that one is done. */
-  boolean isCheckingLate() {
-    return debts.owesAny() || !checkedGaps.isEmpty();
   }
 
   /** When it could first have been judged beyond a time. */

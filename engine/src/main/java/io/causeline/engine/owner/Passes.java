@@ -105,7 +105,11 @@ final class Passes {
           throw new WireException("an earlier release was still checking this partition late");
         }
       }
-      partition.gapPosition = last.varint();
+      long replacesFrom = last.varint();
+      if (Snapshots.hasDebts(converted.get(0))) {
+        partition.coverage.replaceFrom(replacesFrom);
+        partition.suspects.readHeldWhileUnread(last);
+      }
     } catch (WireException unreadable) {
       close(pass);
       throw unreadable;
@@ -163,7 +167,8 @@ final class Passes {
         snapshots.write(
             pass, all, true, (rows, plan) -> partition.census.note(rows, plan, through));
     partition.debts.write(out, all);
-    out.varint(partition.gapPosition);
+    out.varint(partition.coverage.replacesFrom());
+    partition.suspects.writeHeldWhileUnread(out);
     return new Checkpoint(partition.number, all, pass.nextSlice, through, out.toPages());
   }
 

@@ -23,7 +23,10 @@ import java.util.function.BiConsumer;
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
   /** Each earlier format must still be read, here or by {@link OldCheckpoints}. */
-  static final int FORMAT_VERSION = 17;
+  static final int FORMAT_VERSION = 18;
+
+  /** No release wrote it. */
+  private static final int FORMAT_UNREAD = 17;
 
   private static final int FORMAT_WITHOUT_DEBTS = 16;
 
@@ -154,7 +157,10 @@ final class Snapshots {
 
   private static Head readHead(ByteReader in, int partition) {
     int format = in.count();
-    if (format < FORMAT_OF_0_6_0 || format > FORMAT_VERSION || in.count() != partition) {
+    if (format < FORMAT_OF_0_6_0
+        || format > FORMAT_VERSION
+        || format == FORMAT_UNREAD
+        || in.count() != partition) {
       throw new WireException(
           "this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
     }

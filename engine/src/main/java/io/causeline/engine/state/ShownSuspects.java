@@ -93,6 +93,16 @@ public final class ShownSuspects {
     out.varint(latestShown).varint(all.length).words(all, 0, all.length);
   }
 
+  /** For a checkpoint: the next owner must clear them, if this one never reads the ledger. */
+  public synchronized void writeHeldWhileUnread(ByteWriter out) {
+    out.varint(heldWhileUnread.size());
+    heldWhileUnread.forEach(held -> out.int64(held.trigger).text(held.suspect));
+  }
+
+  public synchronized void readHeldWhileUnread(ByteReader in) {
+    heldWhileUnread.addAll(in.list(each -> new Held(each.int64(), each.text())));
+  }
+
   /** It keeps those that it has. */
   public void read(ByteReader in) {
     long latest = in.varint();

@@ -39,7 +39,7 @@ class GapBookTest {
 
     book.addLate(outline(100, List.of(loss)));
 
-    assertThat(book.take(Set.of(), 20_000_000).gaps())
+    assertThat(book.take(Set.of(), 20_000_000))
         .singleElement()
         .extracting(Gap::from, Gap::to)
         .containsExactly(Times.instant(loss.from()), Times.instant(loss.to()));

@@ -12,6 +12,7 @@ import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.OpenSince;
+import io.causeline.report.coverage.Reviews;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.LossCause;
@@ -128,6 +129,7 @@ class SealerTest implements PieceSource {
             List.of(),
             0,
             OpenSince.UNKNOWN,
+            Reviews.NONE,
             Map.of(),
             Set.of(),
             Map.of(),

@@ -32,7 +32,7 @@ final class BothPaths {
     judgedQuickly.addAndGet(monitors.engine.judgedQuickly());
     Ledger ledger = monitors.ledger;
     findings.add(Json.MAPPER.valueToTree(ledger.reports));
-    findings.add(Json.MAPPER.valueToTree(ledger.gaps));
+    findings.add(Json.MAPPER.valueToTree(ledger.gaps.all()));
     findings.add(ledger.counts.byRule());
     findings.add(ledger.cleared);
   }

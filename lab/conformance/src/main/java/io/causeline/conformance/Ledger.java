@@ -1,6 +1,7 @@
 package io.causeline.conformance;
 
 import io.causeline.engine.Engine;
+import io.causeline.engine.GapsInMemory;
 import io.causeline.engine.host.Timing;
 import io.causeline.report.Cause;
 import io.causeline.report.CountBook;
@@ -28,7 +29,7 @@ final class Ledger {
   final List<String> faults = new ArrayList<>();
 
   final Map<String, Report> reports = new LinkedHashMap<>();
-  final Map<String, Gap> gaps = new LinkedHashMap<>();
+  final GapsInMemory gaps = new GapsInMemory();
   final List<Sighting> sightings = new ArrayList<>();
   final long[] checkedThrough = new long[Keys.PARTITIONS];
   final CountBook counts = new CountBook();
@@ -40,7 +41,7 @@ final class Ledger {
   /** Tells the engine what has been stored. */
   void inform(Engine engine) {
     Set<String> openLosses =
-        gaps.values().stream()
+        gaps.all().stream()
             .filter(gap -> gap.isOfDeclaredLoss() && gap.to() == null)
             .map(Gap::id)
             .collect(Collectors.toSet());
@@ -51,12 +52,12 @@ final class Ledger {
     return Arrays.stream(checkedThrough).min().orElseThrow();
   }
 
-  void store(Findings findings, long now) {
+  void store(Findings findings, Engine engine, long now) {
     for (Report report : findings.reports()) {
-      if (gaps.isEmpty() && !reports.containsKey(report.id()) && wasDeclaredClosed(report)) {
+      if (gaps.all().isEmpty() && !reports.containsKey(report.id()) && wasDeclaredClosed(report)) {
         faults.add("a match was declared closed: that of report " + report.id());
       }
-      if (gaps.isEmpty()
+      if (gaps.all().isEmpty()
           && !reports.containsKey(report.id())
           && Times.micros(report.settledAt()) <= allCheckedThrough()) {
         faults.add(
@@ -77,6 +78,8 @@ final class Ledger {
       }
       store(gap, now);
     }
+    gaps.review(findings.coverageBeyond(partition -> checkedThrough[partition]), engine)
+        .forEach(marked -> sightings.add(Sighting.of(now, marked)));
     openSince = openSince.after(findings, partition -> checkedThrough[partition]);
     findings
         .checkedThrough()
@@ -126,7 +129,7 @@ final class Ledger {
     if (gap.cause() == Cause.UNDECIDED) {
       gap.suspects().forEach(suspect -> suspects.putIfAbsent(suspect.id(), suspect));
     }
-    sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));
+    sightings.add(Sighting.of(now, gaps.add(gap)));
   }
 
   private boolean wasDeclaredClosed(Report report) {

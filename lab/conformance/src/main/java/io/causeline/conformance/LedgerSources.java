@@ -35,7 +35,7 @@ record LedgerSources(Ledger ledger, Function<byte[], List<byte[]>> monitors) imp
 
   @Override
   public Stream<Gap> gaps(long from, long to) {
-    return ledger.gaps.values().stream();
+    return ledger.gaps.all().stream();
   }
 
   @Override

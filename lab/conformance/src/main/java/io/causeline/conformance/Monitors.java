@@ -194,7 +194,7 @@ final class Monitors {
     boolean cut = twists.stream().anyMatch(twist -> twist.cutsChains);
     return new Claims(
         List.copyOf(ledger.reports.values()),
-        List.copyOf(ledger.gaps.values()),
+        List.copyOf(ledger.gaps.all()),
         ledger.sightings,
         cut,
         installedAt);
@@ -281,7 +281,7 @@ final class Monitors {
     }
     Findings findings = engine.advance();
     if (crashes.stores(now)) {
-      ledger.store(findings, now);
+      ledger.store(findings, engine, now);
       crashes.maybeCheckpoint();
       afterTurn.accept(this);
     }

@@ -46,6 +46,11 @@ public final class OldEntries {
     return entry.format() >= 11;
   }
 
+  /** Whether a gap's {@code checkedLate} follows from the partitions' coverage. */
+  public static boolean derivesLateChecks(int entryFormat) {
+    return entryFormat >= 12;
+  }
+
   /** Whether a gap's {@code checkedLate} is kept only while it is true of the whole gap. */
   public static boolean provesLateChecks(int entryFormat) {
     return entryFormat >= 7;

@@ -8,6 +8,8 @@ import io.causeline.ledger.store.Layout.StoredGap;
 import io.causeline.ledger.store.Layout.StoredReport;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.coverage.LeftTriggers;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Sighting;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -188,6 +190,11 @@ final class ArchiveReader implements StoredFindings {
         Layout.sortable(after + 1),
         (change, mark) -> changes.add(Layout.number(change)) && changes.size() < limit);
     return changes;
+  }
+
+  @Override
+  public LeftTriggers leftTriggers() {
+    return LeftTriggers.of(CoverageWriter.read(reading), Keys.PARTITIONS);
   }
 
   @Override

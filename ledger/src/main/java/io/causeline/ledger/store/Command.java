@@ -14,6 +14,7 @@ import io.causeline.ledger.Retention;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
+import io.causeline.ledger.View;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.SetNodeStatus.class),
   @JsonSubTypes.Type(Command.NoteLate.class),
   @JsonSubTypes.Type(Command.NoteReaches.class),
+  @JsonSubTypes.Type(Command.KeepShown.class),
   @JsonSubTypes.Type(Command.ApplyRules.class),
   @JsonSubTypes.Type(Command.EditSet.class),
   @JsonSubTypes.Type(Command.AddWebhook.class),
@@ -118,6 +120,13 @@ public sealed interface Command {
   record NoteLate(int node, long since) implements Command {}
 
   record NoteReaches(Map<Integer, Long> bySerial) implements Command {}
+
+  /** Parts of the overdue gap, and what the monitor that showed them knew of it and of checking. */
+  record KeepShown(List<Gap> parts, long closedAt, long checked) implements Command {
+    public static KeepShown of(List<Gap> parts, View shownIn) {
+      return new KeepShown(parts, shownIn.overdue().closedAt(), shownIn.overallCheckedThrough());
+    }
+  }
 
   /** An operator's command, which {@link RecentChanges} may refuse. */
   record Change(Basis basis, String subject, Command command) implements Command {}

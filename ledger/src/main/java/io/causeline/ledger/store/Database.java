@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -260,6 +261,32 @@ public final class Database implements AutoCloseable {
           .filter(key -> key.startsWith(prefix))
           .forEach(key -> keys.add(key.substring(prefix.length())));
       return keys;
+    }
+
+    /** The first keys with a prefix from a bound on, less the prefix, and their values. */
+    NavigableMap<String, byte[]> firstUnder(String prefix, String bound, int limit) {
+      NavigableMap<String, byte[]> found = new TreeMap<>();
+      new Reading(LATEST)
+          .ascend(
+              prefix,
+              bound,
+              (key, value) -> {
+                if (!changes.containsKey(prefix + key)) {
+                  found.put(key, value);
+                }
+                return found.size() < limit;
+              });
+      String first = prefix + bound;
+      changes.forEach(
+          (key, value) -> {
+            if (key.startsWith(prefix) && value != DELETED && key.compareTo(first) >= 0) {
+              found.put(key.substring(prefix.length()), value);
+            }
+          });
+      while (found.size() > limit) {
+        found.pollLastEntry();
+      }
+      return found;
     }
 
     /** The last such key up to a bound, as it was before this writing. */

@@ -151,6 +151,7 @@ public final class FindingsSplitter {
     if (items <= 1
         && !(all.counts().isEmpty()
             && all.totals().isEmpty()
+            && all.coverage().isEmpty()
             && all.openSince().byRule().isEmpty())) {
       add(new Findings(List.of(), all.gaps(), all.cleared(), Map.of(), Map.of()), commands);
       // Counts vouch for nothing, so they may be left out if they are what cannot be stored.

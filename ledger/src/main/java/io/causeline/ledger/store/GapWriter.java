@@ -7,6 +7,7 @@ import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.store.Layout.StoredGap;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
+import io.causeline.report.coverage.LateChecks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,11 +53,39 @@ public final class GapWriter {
       Gap known = gainsKeys ? old.gap().withCheckedLate(Map.of()) : old.trusted();
       merged = known.mergedWith(bare);
     }
-    if (old == null || gainsKeys || !merged.equals(asKnown(old))) {
+    boolean derives = OldEntries.derivesLateChecks(head.entryFormat) && merged.to() != null;
+    boolean isUndone = derives && old != null && LateChecks.isUndoneByRepeat(merged);
+    merged = isUndone ? merged.withCheckedLate(Map.of()) : merged;
+    boolean changes = old == null || gainsKeys || !merged.equals(asKnown(old));
+    if (changes) {
       store(old, merged, keyLists);
+    }
+    if (derives && (changes || isUndone)) {
+      countStatement(gap.id());
     }
     // Only an entry of format 1 holds suspects in their gap.
     gap.suspects().forEach(suspect -> addSuspect(gap.id(), PackedReport.of(suspect)));
+  }
+
+  /** Only coverage that is made after this may speak of the gap. */
+  private void countStatement(String id) {
+    StoredGap it = Objects.requireNonNull(writing.get(Layout.gap(id), StoredGap.class));
+    head.reviews = head.reviews.plusOne(LateChecks.concernsAll(it.gap(), it.lookedAgain()));
+    writing.put(
+        Layout.gap(id),
+        new StoredGap(
+            it.sequence(),
+            it.gap(),
+            it.keyLists(),
+            it.changedAt(),
+            it.proved(),
+            head.reviews.statements(),
+            it.lookedAgain()));
+  }
+
+  void mark(String id, Map<Integer, Long> checkedLate) {
+    StoredGap old = Objects.requireNonNull(writing.get(Layout.gap(id), StoredGap.class));
+    store(old, old.gap().withCheckedLate(checkedLate), old.keyLists());
   }
 
   private boolean proves() {
@@ -174,8 +203,14 @@ public final class GapWriter {
       head.openLosses = Collections.unmodifiableSet(open);
     }
     Gap dated = gap.withWallClocksAhead(head.wallClocksAheadMs);
+    long statement = old == null ? 0 : old.statement();
+    boolean lookedAgain =
+        OldEntries.derivesLateChecks(head.entryFormat)
+            && (!gap.checkedLate().isEmpty() || (old != null && old.lookedAgain()));
     writing.put(
-        Layout.gap(gap.id()), new StoredGap(++head.sequence, dated, keyLists, head.time, proves()));
+        Layout.gap(gap.id()),
+        new StoredGap(
+            ++head.sequence, dated, keyLists, head.time, proves(), statement, lookedAgain));
     writing.put(Layout.GAP_CHANGES + Layout.sortable(head.sequence), gap.id());
     if (OldEntries.keepsAlertsThroughEdits(head.entryFormat)) {
       UnendedGaps.note(gap, head.time, writing);

@@ -20,6 +20,7 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
+import io.causeline.report.coverage.Reviews;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -104,6 +105,7 @@ public final class Head implements Cloneable {
   Set<String> nodesOff = Set.of();
   public List<Long> checkedThrough = List.of();
   OpenSince openSince = OpenSince.UNKNOWN;
+  Reviews reviews = Reviews.NONE;
 
   /** The sums of the partitions' totals. Readers get them as {@link ViolatedMarks} raises them. */
   Map<String, RuleCounts> counts = Map.of();

@@ -55,6 +55,9 @@ public final class Layout {
   /** The same in formats 3 to 5. */
   static final String JSON_TOTALS = "totals/";
 
+  /** By partition, what it has judged. */
+  static final String COVERAGE = "coverage/";
+
   /** The index that holds every report. */
   static final String BY_TIME = "by/time/";
 
@@ -129,9 +132,16 @@ public final class Layout {
    * @param keyLists the digests of the lists of keys that were stated, in order; they may overlap
    * @param changedAt the ledger's time at its latest change; 0 before format 3
    * @param proved false before format 7, whose {@code checkedLate} could speak for unchecked time
+   * @param statement as in {@code GapList.Item}, and so is {@code lookedAgain}
    */
   public record StoredGap(
-      long sequence, Gap gap, List<String> keyLists, long changedAt, boolean proved) {
+      long sequence,
+      Gap gap,
+      List<String> keyLists,
+      long changedAt,
+      boolean proved,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long statement,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lookedAgain) {
     /** The gap, without a {@code checkedLate} that may be false. */
     Gap trusted() {
       return proved ? gap : gap.withCheckedLate(Map.of());

@@ -54,6 +54,18 @@ final class OverdueWriter {
     }
   }
 
+  /** It adds something only if the stall in which they were shown has turned into an outage. */
+  static void keep(Command.KeepShown shown, Head head, Database.Writing writing) {
+    if (shown.closedAt() != head.overdue.closedAt()) {
+      return;
+    }
+    if (!head.overdue.isOpen() && head.time - shown.checked() > PROMISE_MICROS) {
+      head.lateThrough = head.time - PROMISE_MICROS;
+    }
+    List<String> stored = head.overdue.parts().stream().map(Gap::id).toList();
+    state(shown.parts().stream().filter(it -> !stored.contains(it.id())).toList(), head, writing);
+  }
+
   private static void state(List<Gap> changed, Head head, Database.Writing writing) {
     if (changed.isEmpty()) {
       return;

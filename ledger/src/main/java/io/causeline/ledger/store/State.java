@@ -22,6 +22,7 @@ import io.causeline.report.PeerBook;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
+import io.causeline.report.coverage.Judged;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -138,8 +139,10 @@ public final class State {
       return RecentChanges.carryOut(
           change, () -> execute(change.command(), writing), head, writing);
     } else if (command instanceof Command.Submit submit) {
-      FindingsWriter.add(
-          UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
+      Findings findings = UnheardTime.withoutLostProgress(submit.findings(), head);
+      Map<Integer, Judged> coverage = findings.coverageBeyond(head.checkedThrough::get);
+      FindingsWriter.add(findings, rules, head, writing);
+      new CoverageWriter(roster, head, writing).add(coverage);
       submit.findings().cleared().stream()
           .filter(id -> id.startsWith(AgentNotes.GAP))
           .forEach(id -> gaps.withdraw(id, webhooks.audiences(), rules.current()));
@@ -201,6 +204,8 @@ public final class State {
       roster.noteLate(late.node(), late.since(), head, writing);
     } else if (command instanceof Command.NoteReaches noted) {
       OverdueWriter.noteReaches(noted.bySerial(), rules, head);
+    } else if (command instanceof Command.KeepShown shown) {
+      OverdueWriter.keep(shown, head, writing);
     } else if (command instanceof Command.DeclareGone gone) {
       roster.declareGone(gone.silent(), gone.since(), head, writing);
     } else if (command instanceof Command.NoteEnd seen) {

@@ -203,6 +203,7 @@ public final class Store implements AutoCloseable {
             state.roster.idByRun(),
             head.checkedThrough,
             head.openSince,
+            head.reviews,
             head.overdue,
             ViolatedMarks.counts(head, state.rules),
             head.meters,

@@ -2,7 +2,6 @@ package io.causeline.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.Format;
 import io.causeline.ledger.Samples;
 import io.causeline.report.Gap;
 import java.nio.file.Path;
@@ -14,8 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a stored gap says of late checking is true of all of it. */
+/** In entries of earlier formats, monitors themselves say what they have checked late. */
 class CheckedLateTest {
+  private static final int LAST_STATED = 11;
   private static final Instant END = Samples.START.plusSeconds(60);
   private static final Gap GAP = Samples.keyedGap("g", 0, 2).endingAt(END);
 
@@ -24,6 +24,7 @@ class CheckedLateTest {
   @BeforeEach
   void open(@TempDir Path dir) throws Exception {
     store = new OneStore(dir);
+    store.format = LAST_STATED;
   }
 
   @AfterEach
@@ -57,7 +58,7 @@ class CheckedLateTest {
     assertThat(state(GAP.startingAt(END).checkedLateIn(3, 0))).isEmpty();
     assertThat(store.view().sequence()).as("as its own release applied it").isEqualTo(before + 1);
 
-    store.format = Format.CURRENT;
+    store.format = LAST_STATED;
     assertThat(state(GAP)).isEmpty();
     assertThat(state(GAP.checkedLateIn(4, 0))).isEqualTo(Map.of(4, 0L));
   }

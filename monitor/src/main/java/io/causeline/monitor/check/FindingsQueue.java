@@ -17,6 +17,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.report.Totals;
 import io.causeline.report.ViolatedTrigger;
+import io.causeline.report.coverage.Judged;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -76,6 +77,7 @@ final class FindingsQueue {
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
   private final Map<String, RuleCounts> counts = new HashMap<>();
   private final Map<Integer, Totals> totals = new HashMap<>();
+  private final Map<Integer, Judged> coverage = new HashMap<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
   private final Queue<Write> writes = new ArrayDeque<>();
   private final Queue<Stored> latelyStored = new ArrayDeque<>();
@@ -130,6 +132,7 @@ final class FindingsQueue {
     violated.addAll(findings.violated());
     held.addAll(findings.held());
     cleared.addAll(findings.cleared());
+    coverage.putAll(findings.coverage());
     openSince = openSince.then(findings.openSince());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
@@ -213,7 +216,12 @@ final class FindingsQueue {
       writesStored++;
     }
     latelyStored.removeIf(stored -> now - stored.at() > ROOM_MICROS);
-    boolean urgent = !reports.isEmpty() || !gaps.isEmpty() || late || round == Round.LATE_IN_LONG;
+    boolean urgent =
+        !reports.isEmpty()
+            || !gaps.isEmpty()
+            || !coverage.isEmpty()
+            || late
+            || round == Round.LATE_IN_LONG;
     long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
     boolean gathering =
         gathers && !secondBegins && !late && unsentBytes < Math.min(bytesMax(), ROOM_BYTES_MIN) / 2;
@@ -260,7 +268,8 @@ final class FindingsQueue {
             openSince,
             Map.copyOf(totals),
             List.copyOf(violated),
-            List.copyOf(held));
+            List.copyOf(held),
+            Map.copyOf(coverage));
     held.clear();
     violated.clear();
     reports.clear();
@@ -269,6 +278,7 @@ final class FindingsQueue {
     checkedThrough.clear();
     counts.clear();
     totals.clear();
+    coverage.clear();
     openSince = OpenSince.UNKNOWN;
     goodThrough = Long.MAX_VALUE;
     return all;

@@ -15,7 +15,6 @@ import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.Findings;
-import io.causeline.report.Gap;
 import io.causeline.report.RuleCost;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +64,7 @@ public final class KeyStage {
   private final Mailbox mailbox;
   private final FindingsQueue findingsQueue;
   private final Partitions partitions;
-  private final GapReview gapReview;
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private @Nullable KeyOwner owner;
   private int failures;
@@ -79,8 +78,7 @@ public final class KeyStage {
   private volatile boolean rests;
   private volatile long stateBytes;
   private volatile int checkedLate;
-  private boolean wasCheckingLate;
-  private long lateFindingsWrite;
+
   private volatile Map<String, RuleCost> costs = Map.of();
 
   /** {@code queues} gives the shares of the heap for its messages, findings and checkpoints. */
@@ -102,7 +100,7 @@ public final class KeyStage {
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(queues.apply(HeapPool.Use.MAIL_FOR_KEYS));
     findingsQueue = new FindingsQueue(around.ledger(), queues.apply(HeapPool.Use.FINDINGS));
-    gapReview = new GapReview(around.ledger(), ledgerReader);
+
     var suspects = new StoredSuspects(around.ledger(), ledgerReader);
     partitions =
         new Partitions(
@@ -227,7 +225,7 @@ public final class KeyStage {
       engine.storeHasRoomFor(findingsQueue.room());
       Findings findings = engine.tick(situation);
       findingsQueue.add(findings, around.ledger().view().promisedThrough());
-      reviewGaps(engine, view, now);
+
       partitions.checkpoint(engine, now, idle, loadPercent.getAsInt());
       findingsQueue.follow(now, view.overallCheckedThrough());
     }
@@ -248,31 +246,14 @@ public final class KeyStage {
             engine.waitsFrom(),
             engine.backlogMicros());
     stateBytes = engine.stateBytes();
-    followLateChecking(engine);
+    // The time of an overdue gap is called checked only once that has closed.
+    boolean isOverdue = view.overdue().isOpen() && judging.held() != 0;
+    checkedLate = Math.max(engine.partitionsCheckedLate(situation), isOverdue ? 1 : 0);
     if (now - costsTakenAt >= COSTS_EVERY_MICROS) {
       costsTakenAt = now;
       addCosts(engine.takeCosts(now), view);
     }
     return assigned.isOf(view) && engine.hasWork();
-  }
-
-  /** Readers wait for it to end and then read the gaps, so it lasts until its word is stored. */
-  private void followLateChecking(KeyOwner engine) {
-    int underWay =
-        Math.max(engine.partitionsCheckedLate(), gapReview.isDue() && judging.held() != 0 ? 1 : 0);
-    if (wasCheckingLate) {
-      lateFindingsWrite = findingsQueue.writeOfAllSoFar();
-    }
-    wasCheckingLate = underWay > 0;
-    checkedLate = Math.max(underWay, findingsQueue.hasStored(lateFindingsWrite) ? 0 : 1);
-  }
-
-  private void reviewGaps(KeyOwner engine, View view, long now) {
-    List<Gap> checked = gapReview.follow(engine.storedGaps(), partitions.judged(engine), view, now);
-    if (!checked.isEmpty()) {
-      var findings = new Findings(List.of(), checked, List.of(), Map.of(), Map.of());
-      findingsQueue.add(findings, view.promisedThrough());
-    }
   }
 
   private void addCosts(Map<String, RuleCost> since, View view) {
@@ -294,7 +275,7 @@ public final class KeyStage {
   private void dropEngine() {
     owner = null;
     skipsCounted = 0;
-    gapReview.startAfresh();
+
     judging = MonitorState.Judging.NONE;
   }
 }

@@ -55,6 +55,7 @@ public final class Situations {
         view.checkedThrough(),
         view.flaggedThrough(),
         view.openSince(),
+        view.reviews(),
         view.counts(),
         view.openLosses(),
         names.unknown(edition, view),

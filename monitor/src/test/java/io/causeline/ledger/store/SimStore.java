@@ -154,6 +154,10 @@ public final class SimStore implements AutoCloseable {
     apply(new Command.NoteReaches(bySerial), time);
   }
 
+  public void keepShown(List<Gap> parts, View shownIn, long time) {
+    apply(Command.KeepShown.of(parts, shownIn), time);
+  }
+
   public void forgetNodes(List<Integer> nodes, long time) {
     apply(new Command.Expire(List.of(), List.of(), nodes), time);
   }

@@ -8,6 +8,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
+import io.causeline.report.coverage.Reviews;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ final class Samples {
         Map.of(),
         checkedThrough,
         OpenSince.UNKNOWN,
+        Reviews.NONE,
         Overdue.NONE,
         Map.of(),
         Map.of(),

@@ -334,6 +334,11 @@ final class SimLedger implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> keepShown(List<Gap> parts, View shownIn) {
+      return write(time -> store.keepShown(parts, shownIn, time));
+    }
+
+    @Override
     public CompletableFuture<Void> noteReaches(Map<Integer, Long> bySerial) {
       return write(time -> store.noteReaches(bySerial, time));
     }

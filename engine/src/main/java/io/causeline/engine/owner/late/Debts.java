@@ -123,11 +123,6 @@ public final class Debts {
    * @param bytesMax beyond this in all, or a few snapshots, those that are least missed go
    */
   public void add(Snapshot fresh, long bytesMax) {
-    for (Snapshot same : snapshots) {
-      if (same.slice == fresh.slice) {
-        fresh.gaps.addAll(same.gaps);
-      }
-    }
     snapshots.removeIf(same -> same.slice == fresh.slice);
     snapshots.add(fresh);
     snapshots.sort(comparingLong(it -> it.slice));
@@ -254,7 +249,7 @@ public final class Debts {
   /** The late pass from {@code base} has come this far, and need never go back again. */
   public void latePassReached(Snapshot base, Snapshot further, long bytesMax) {
     dropSnapshotsAfter(base);
-    further.gaps.addAll(base.gaps);
+
     others.forEach(debt -> debt.fromSlice = Math.max(debt.fromSlice, further.slice));
     add(further, bytesMax);
     dropSnapshotsBeforeAllDebts();
@@ -293,7 +288,7 @@ public final class Debts {
     }
     Snapshot first = snapshots.get(0);
     if (!first.equals(oldest)) {
-      first.gaps.addAll(oldest.gaps);
+
       others.removeIf(
           debt -> debt.fromSlice < first.slice && Slices.of(debt.until) < first.slice - 1);
       all().forEach(debt -> debt.fromSlice = Math.max(debt.fromSlice, first.slice));
@@ -335,7 +330,6 @@ public final class Debts {
       if (withBytes) {
         out.blob(snapshot.bytes.read());
       }
-      snapshot.gaps.write(out.varint(snapshot.gaps.position()), withBytes);
     }
     snapshots.forEach(snapshot -> snapshot.saved = stored.contains(snapshot));
     out.varint(debts.size());
@@ -355,8 +349,7 @@ public final class Debts {
                   .filter(it -> it.slice == slice)
                   .findAny()
                   .orElseThrow(() -> new WireException("a checkpoint lacks the one before it"));
-      snapshot.gaps.noteStatedAfter(in.varint());
-      snapshot.gaps.read(in);
+
       snapshots.add(snapshot);
     }
     for (Debt debt : in.list(Debt::read)) {

@@ -7,9 +7,6 @@ public final class Snapshot {
   public final KeptBytes bytes;
   public final long slice;
 
-  /** The gaps that have been stated since, of which a late pass from here may be able to speak. */
-  public final LackGaps gaps = new LackGaps();
-
   /** Whether the chain of checkpoints has its bytes. */
   boolean saved;
 

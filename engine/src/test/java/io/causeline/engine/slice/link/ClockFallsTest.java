@@ -23,6 +23,7 @@ import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.coverage.Reviews;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.BatchHeader;
@@ -175,6 +176,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
             List.of(),
             0,
             OpenSince.UNKNOWN,
+            Reviews.NONE,
             Map.of(),
             Set.of(),
             Map.of(),

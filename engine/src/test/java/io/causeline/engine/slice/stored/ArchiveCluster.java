@@ -16,6 +16,7 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.slice.link.Unstored;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.OpenSince;
+import io.causeline.report.coverage.Reviews;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -179,6 +180,7 @@ final class ArchiveCluster implements Owners {
             List.of(now - lagMicros),
             0,
             OpenSince.UNKNOWN,
+            Reviews.NONE,
             Map.of(),
             Set.of(),
             Map.of(),
