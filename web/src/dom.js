@@ -42,6 +42,21 @@ export function svg(tag, attributes = {}, ...children) {
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
+/** The attributes that make any element a button. @param {() => void} press @returns {Attributes} */
+export function button(press) {
+  return {
+    tabindex: 0,
+    role: "button",
+    click: press,
+    keydown: (event) => {
+      if (["Enter", " "].includes(/** @type {KeyboardEvent} */ (event).key)) {
+        event.preventDefault();
+        press();
+      }
+    },
+  };
+}
+
 /** A heading that starts with # is a column of numbers. @param {string[]} headings @param {Child[][]} rows */
 export function table(headings, rows) {
   /** @param {number} column */

@@ -38,6 +38,11 @@ export function duration(ms) {
     : `${Math.round(size / 3_600_000)} h`;
 }
 
+/** A time before or after the trigger. @param {number} ms */
+export function offsetText(ms) {
+  return ms === 0 ? "0" : `${ms < 0 ? "−" : "+"}${duration(ms)}`;
+}
+
 /** Such as "every 5.0 s". @param {number} ms */
 export function pace(ms) {
   return `every ${ms < 100 ? `${ms || "<1"} ms` : duration(ms)}`;

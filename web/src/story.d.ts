@@ -6,6 +6,7 @@ interface Story {
   recordsFrom?: string;
   events: ChainEvent[];
   links: Link[];
+  outline?: Outline;
   matches: string[];
   focus?: string;
   verdicts: StoryVerdict[];
@@ -33,6 +34,6 @@ interface StoryLoss {
 
 /** What a diagram draws. For a story, `trigger` is the event from which times are counted. */
 type Drawn = Pick<
-  Violation,
-  "events" | "links" | "trigger" | "matches" | "missing" | "clauseText"
+  Outlined,
+  "events" | "links" | "outline" | "trigger" | "matches" | "missing" | "clauseText"
 > & { story?: Story };

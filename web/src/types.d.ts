@@ -8,6 +8,8 @@ interface ChainEvent {
   id: string;
   kind: "send" | "receive" | "start" | "stop" | "fail" | "dead-letter" | "persist" | "unhandled";
   node: string;
+  service?: string;
+  version?: string;
   actor: string | null;
   actorClass?: string;
   thread?: string;
@@ -40,6 +42,22 @@ interface Link {
   kind: "message" | "same-actor" | "found-gone";
 }
 
+type Part = "trigger" | "match" | "fork" | "leaves" | "furthest" | "end";
+
+/** A link, or a way through the hidden events `via`. */
+interface Path {
+  from: string;
+  to: string;
+  kind: Link["kind"] | "path";
+  via?: string[];
+}
+
+interface Outline {
+  rows?: { event?: string; parts?: Part[]; note?: string; text?: string; folded?: string[] }[];
+  links?: Path[];
+  why?: string[];
+}
+
 interface Violation {
   id: string;
   rule: string;
@@ -64,6 +82,9 @@ interface Violation {
   events: ChainEvent[];
   links: Link[];
 }
+
+/** A report that was asked for with its outline. */
+type Outlined = Violation & { outline: Outline };
 
 /** What tells the list of suspects from that of reports. */
 interface Listing {

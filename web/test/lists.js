@@ -185,6 +185,7 @@ export function listTests(given) {
     };
     const { page } = await open("suspects/r7", {
       "suspects/r7": gap("part", { suspects: [report(7, { hangsOn })] }),
+      "suspects/r7/chain": report(7, { hangsOn }),
     });
 
     assert.equal(

@@ -32,17 +32,35 @@ export function event(at, actor) {
 }
 
 /**
+ * A chain with an outline that folds nothing, unless it has one.
+ * @template {Partial<Outlined>} T @param {T} chain
+ */
+export function outlined(chain) {
+  const rows = chain.events?.map(({ id }) => ({
+    event: id,
+    parts: id === chain.trigger ? ["trigger"] : [],
+  }));
+  return rows ? { outline: { rows, links: chain.links }, ...chain } : chain;
+}
+
+/**
  * Opens a screen whose data the test changes. Its clock is driven by hand, so nothing waits.
  * @param {Page} first @param {string} origin @param {string} screen
  * @param {Record<string, unknown>} answers by path, read anew for each request. That for "status" is
  *   laid over the real one. A function is given the query, and a number is a failure's status
  */
-export async function staged(first, origin, screen, answers) {
+export async function staged(
+  first,
+  origin,
+  screen,
+  answers,
+  viewport = { width: 700, height: 900 },
+) {
   const browser = first.context().browser();
   assert.ok(browser);
   const page = await browser.newPage({
     storageState: await first.context().storageState(),
-    viewport: { width: 700, height: 900 },
+    viewport,
   });
   await page.clock.install();
   let polls = 0;
@@ -59,7 +77,9 @@ export async function staged(first, origin, screen, answers) {
     } else if (typeof answer === "number") {
       await route.fulfill({ status: answer, json: { error: `refused with ${answer}` } });
     } else {
-      await (answer ? route.fulfill({ json: answer }) : route.continue());
+      await (answer
+        ? route.fulfill({ json: url.searchParams.has("outline") ? outlined(answer) : answer })
+        : route.continue());
     }
   });
   await page.goto(`${origin}/#/${screen}`);
@@ -128,28 +148,22 @@ export function liveTests(given) {
   });
 
   test("Space selects a row, which stays selected when the report grows by a folded loop", async () => {
+    /** @type {Record<string, unknown>} */
     const answers = { "reports/r1": report(1) };
     const { page, refresh } = await open("reports/r1", answers);
     await page.locator(".row").first().press("Space");
     const loop = Array.from({ length: 20 }, (_, at) => event(at + 3, "Clock/1"));
-    answers["reports/r1"].events.push(...loop);
+    const line = { text: "20 events that repeat", folded: loop.map(({ id }) => id) };
+    const rows = [...report(1).events.map(({ id }) => ({ event: id })), line];
+    answers["reports/r1"] = {
+      ...report(1, { events: [...report(1).events, ...loop] }),
+      outline: { rows },
+    };
     await refresh();
-    await page.getByText("18 events folded").waitFor();
+    await page.getByText("20 events that repeat").waitFor();
 
     assert.equal(await page.locator(".selected:focus").getAttribute("data-event"), "e0");
     await page.getByRole("heading", { name: "Actor/0 sends Go" }).waitFor();
-    await page.close();
-  });
-
-  test("what a thread waited for long before is folded", async () => {
-    const startUp = [3, 4, 5, 6, 7].map((at) => event(at - 9000, `Site/${at}`));
-    /** @type {ChainEvent} */
-    const wait = { ...event(-8000, ""), kind: "receive", actor: null, thread: "main" };
-    const events = [...startUp, wait, ...report(1).events];
-    const { page } = await open("reports/r1", { "reports/r1": report(1, { events }) });
-    await page.getByText("6 events folded").waitFor();
-
-    assert.equal(await page.locator(".row").count(), 3);
     await page.close();
   });
 
@@ -176,6 +190,7 @@ export function liveTests(given) {
     const { page } = await open("reports?key=none", {
       suspects: { reports: suspects },
       "suspects/r7": gap,
+      "suspects/r7/chain": report(7),
     });
     await page.getByRole("link", { name: "Dock 7 sent" }).click();
     await page.getByRole("link", { name: "its gap" }).waitFor();
@@ -185,10 +200,10 @@ export function liveTests(given) {
   test("a suspect that becomes a report is shown as one, until that is deleted", async () => {
     const old = report(7, { settledAt: START });
     /** @type {Record<string, unknown>} */
-    const answers = { "suspects/r7": { id: "g", suspects: [old] } };
+    const answers = { "suspects/r7": { id: "g", suspects: [old] }, "suspects/r7/chain": old };
     const { page, refresh } = await open("suspects/r7", answers);
     await page.getByText("Not a report").waitFor();
-    Object.assign(answers, { "suspects/r7": 404, "reports/r7": old });
+    Object.assign(answers, { "suspects/r7": 404, "suspects/r7/chain": 404, "reports/r7": old });
     await refresh();
     await page.getByRole("heading", { name: /^Violation/ }).waitFor();
     assert.equal(await page.getByText("Not a report").count(), 0);

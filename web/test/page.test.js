@@ -3,9 +3,10 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
+import { chainTests, outOfView } from "./chain.js";
 import { Cluster } from "./cluster.js";
 import { listTests } from "./lists.js";
-import { liveTests } from "./live.js";
+import { liveTests, outlined } from "./live.js";
 import { storyTests } from "./story.js";
 import { truthTests } from "./truth.js";
 
@@ -72,6 +73,7 @@ test("a search by key leads to a chain with a permanent link", async () => {
 
   await page.reload();
   await page.locator("circle.trigger").waitFor();
+  await page.getByRole("button", { name: "Diagram" }).click();
   const lanes = await page.locator(".lanes b").allTextContents();
   assert.ok(
     lanes.includes(report.events.find((event) => event.id === report.trigger)?.actor ?? ""),
@@ -148,9 +150,11 @@ test("a race marks its fork, and each report says how its match stands", async (
   ])) {
     const report = all.find((it) => it.events.some((event) => event.standing?.order === order));
     await page.goto(`${origin}/#/reports/${report?.id}`);
-    await page.locator(".remark", { hasText: remark }).waitFor();
+    await page.locator(".marked", { hasText: remark }).waitFor();
     await page.locator(".finding", { hasText: order }).waitFor();
+    assert.deepEqual(await outOfView(page, ".marked"), []);
   }
+  await page.getByRole("button", { name: "Diagram" }).click();
   await picture("race");
   assert.ok(await page.locator(".diagram").evaluate((it) => it.scrollLeft > 0));
   const [times, frame] = await Promise.all(
@@ -259,40 +263,14 @@ test("the cluster view lists rules, monitors and nodes", async () => {
 async function showMadeUp(id, body) {
   await page.route(`**/reports/${id}?*`, (route) => route.fulfill({ body }));
   await page.goto(`${origin}/#/reports/${id}`);
-  await page.locator("circle.trigger").waitFor();
+  await page.locator(`aside a[href$="/${id}"]`).waitFor();
+  await page.getByRole("button", { name: "Diagram" }).click();
 }
-
-test("a chain of 1,000 hops is folded, and unfolds", async () => {
-  /** @type {ChainEvent[]} */
-  const events = Array.from({ length: 2000 }, (_, at) => ({
-    id: `e${at}`,
-    kind: at % 2 ? "receive" : "send",
-    node: "node-1",
-    actor: `Relay/${Math.ceil(at / 2)}`,
-    message: "Pass",
-    fields: {},
-    time: new Date(at).toISOString(),
-  }));
-  const links = events.slice(1).map((event, at) => ({
-    from: `e${at}`,
-    to: event.id,
-    kind: at % 2 ? "same-actor" : "message",
-  }));
-  await showMadeUp(
-    "long",
-    JSON.stringify({ ...(await latestReport()), events, links, trigger: "e1999", matches: [] }),
-  );
-
-  assert.equal(await page.locator(".row").count(), 7);
-  await picture("long");
-  await page.locator(".fold text").first().click();
-  assert.equal(await page.locator(".row").count(), 32);
-});
 
 test("a chain says where it leaves a thread's waits out", async () => {
   const report = await latestReport();
   const events = report.events.map((it) => ({ ...it, waitsLeftOut: it.id === report.trigger }));
-  await showMadeUp("waits", JSON.stringify({ ...report, events }));
+  await showMadeUp("waits", JSON.stringify(outlined({ ...report, events })));
 
   assert.equal(await page.locator(".remark", { hasText: "other waits not shown" }).count(), 1);
   await page.getByText("Those for other work are not shown").waitFor();
@@ -315,7 +293,7 @@ test("a crossing shows its topic and offset, its sequence number or its host", a
   ];
   for (const [at, { place, ...crossing }] of crossings.entries()) {
     const events = report.events.map((it) => ({ ...it, ...crossing }));
-    await showMadeUp(`crossing${at}`, JSON.stringify({ ...report, events }));
+    await showMadeUp(`crossing${at}`, JSON.stringify(outlined({ ...report, events })));
 
     await page
       .locator("text.label", { hasText: `${crossing.message} ${place}` })
@@ -328,7 +306,9 @@ test("names stay text, and long numbers keep their digits", async () => {
   const markup = "<img src=x onerror=alert(1)>";
   const report = await latestReport();
   const events = report.events.map((event) => ({ ...event, actor: markup, fields: { markup } }));
-  const body = JSON.stringify({ ...report, summary: markup, events, bindings: { s: "BIG" } });
+  const body = JSON.stringify(
+    outlined({ ...report, summary: markup, events, bindings: { s: "BIG" } }),
+  );
   await showMadeUp("markup", body.replace('"BIG"', "9007199254740993"));
 
   assert.deepEqual(new Set(await page.locator(".lanes b").allInnerTexts()), new Set([markup]));
@@ -345,13 +325,14 @@ test("a report shows what it assumes, and its rule as it was", async () => {
     matches: [],
     ruleText,
   };
-  await showMadeUp("doubts", JSON.stringify({ ...report, ...doubts }));
+  await showMadeUp("doubts", JSON.stringify(outlined({ ...report, ...doubts })));
 
   assert.match(await page.locator("aside").innerText(), /as it was.*history.*no outside order/s);
   await page.getByText("No event has ever matched").waitFor();
 });
 
 liveTests(() => ({ page, origin, picture }));
+chainTests(() => ({ page, origin, picture }));
 truthTests(() => ({ page, origin }));
 listTests(() => ({ page, origin }));
 

@@ -192,7 +192,7 @@ export function storyTests(given) {
         story(query.get("key") === "7" ? { events: [ack], matches: [ack.id] } : {}),
     });
 
-    await page.getByText("was seen by 2027-01-04 10:00:01 UTC").waitFor();
+    await page.getByText("The wait ended at 2027-01-04 10:00:01 UTC").waitFor();
     await page.getByText(/Ack with 7 came 15(\.0)? s after the trigger/).waitFor();
     await page.getByRole("link", { name: /sim-1 was silent for 25/ }).waitFor();
     await page.close();

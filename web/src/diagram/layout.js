@@ -1,44 +1,66 @@
-import { millis, what, who } from "../format.js";
-
-const ROWS_UNFOLDED = 30;
-const CONTEXT_ROWS = 3;
-const FOLD_LEAST = 4;
-const LONG_BEFORE_MS = 1000;
+import { lossText, millis } from "../format.js";
 
 /**
- * One line of a diagram: an event, or a send together with its receive.
- * @typedef {{events: [ChainEvent] | [ChainEvent, ChainEvent], hidden: boolean}} Row
+ * One line of a chain: an event with those that are folded into it, a stand-in for hidden events,
+ * or what is missing.
+ * @typedef {{event: ChainEvent, folded: ChainEvent[]}} EventLine
+ * @typedef {EventLine | {text: string, folded: ChainEvent[]} | {missing: string}} Line
  */
 
-/** A lane names one node, so an entity that moves has several. @param {ChainEvent} event */
-export function laneOf(event) {
-  return `${who(event)} on ${event.node}`;
-}
+const VIOLATIONS_NAMED = 3;
+const ORDERS = {
+  before: "before the trigger",
+  after: "after the trigger",
+  concurrent: "concurrent with the trigger",
+  earlier: "earlier, but not linked",
+  later: "later than the trigger",
+};
+const PARTS = {
+  trigger: "trigger",
+  match: "match",
+  fork: "the chains fork here",
+  leaves: "leaves the allowed path",
+  furthest: "got this far",
+  end: "its end",
+};
 
-/** What a chain's links say, and the order in which to draw its events. */
+/** A chain as its monitor has folded it, or whole. Its events come in reading order. */
 export class Layout {
-  /** @param {Drawn} report @param {Set<string>} unfolded events that must not be folded */
-  constructor(report, unfolded) {
+  /** @param {Drawn} report @param {boolean} whole */
+  constructor(report, whole) {
+    const { events, outline } = report;
+    const rows = outline.rows ?? [];
     this.report = report;
-    /** @type {Map<string, Link[]>} */
-    this.into = new Map(report.events.map((event) => [event.id, []]));
-    for (const link of report.links) {
-      this.into.get(link.to)?.push(link);
-    }
+    this.byId = new Map(events.map((event) => [event.id, event]));
+    this.places = new Map(events.map((event, at) => [event.id, at]));
+    this.marks = new Map(rows.map((row) => [row.event, row]));
+    this.into = Map.groupBy(report.links, (link) => link.to);
     /** The events that stand out: those that led to the trigger, or a story's own. */
     this.triggerPast = report.story ? new Set(report.story.matches) : this.pastOf(report.trigger);
-    /** The sends whose receive is in the chain. */
-    this.received = new Set(report.links.flatMap((it) => (it.kind === "message" ? it.from : [])));
-    this.forks = new Set(report.events.flatMap((event) => event.standing?.fork ?? []));
-    this.rows = this.arrange();
-    if (!report.story) {
-      this.foldAwaitedLongBefore();
-      this.foldLoops();
-      this.foldStretches();
-    }
-    for (const row of this.rows) {
-      row.hidden &&= !row.events.some(({ id }) => unfolded.has(id));
-    }
+    /** @type {Path[]} */
+    this.links = whole ? report.links : (outline.links ?? []);
+    /** The events for which only a stand-in is shown. */
+    this.leftOut = new Set(
+      whole ? [] : rows.flatMap((row) => (row.event ? [] : (row.folded ?? []))),
+    );
+    this.lines = this.withMissing(
+      whole
+        ? events.map((event) => ({ event, folded: [] }))
+        : rows.map(({ event, text = "", folded = [] }) => ({
+            ...(event ? { event: this.get(event) } : { text }),
+            folded: folded.map((id) => this.get(id)),
+          })),
+    );
+  }
+
+  /** @param {string} id */
+  get(id) {
+    return /** @type {ChainEvent} */ (this.byId.get(id));
+  }
+
+  /** From 1, as the command numbers it. @param {ChainEvent} event */
+  number(event) {
+    return (this.places.get(event.id) ?? 0) + 1;
   }
 
   /** The event and all that is linked before it. @param {string} id */
@@ -52,60 +74,26 @@ export class Layout {
     return past;
   }
 
-  /** Links decide the order, and clocks only what links leave open. @returns {Row[]} */
-  arrange() {
-    const waiting = this.report.events
-      .map((event) => ({ event, at: millis(event.time) }))
-      .sort((a, b) => a.at - b.at)
-      .map(({ event }) => event);
-    /** @type {Set<string>} */
-    const placed = new Set();
-    /** @param {ChainEvent} event */
-    const linksInto = (event) => this.into.get(event.id) ?? [];
-    /** @param {ChainEvent} event */
-    const ready = (event) => linksInto(event).every((link) => placed.has(link.from));
-    /** @param {ChainEvent} event */
-    const place = (event) => {
-      placed.add(event.id);
-      waiting.splice(waiting.indexOf(event), 1);
-    };
-    /** @type {Row[]} */
-    const rows = [];
-    for (let next = waiting.find(ready); next; next = waiting.find(ready)) {
-      const send = next;
-      place(send);
-      const receive = waiting.find((event) =>
-        linksInto(event).some((link) => link.from === send.id && link.kind === "message"),
-      );
-      // A receive shares its send's row only if that does not move it up its own lane.
-      const level =
-        receive &&
-        ready(receive) &&
-        laneOf(receive) !== laneOf(send) &&
-        !(this.part(send) && this.part(receive)) &&
-        waiting.find((event) => laneOf(event) === laneOf(receive)) === receive;
-      if (level) {
-        place(receive);
-      }
-      rows.push({ events: level ? [send, receive] : [send], hidden: false });
-    }
-    return rows;
+  /** Whether one event receives what another sent. @param {ChainEvent} event @param {ChainEvent} send */
+  receives(event, send) {
+    return this.into
+      .get(event.id)
+      ?.some(({ from, kind }) => from === send.id && kind === "message");
   }
 
-  /** @param {ChainEvent} event @returns {"trigger" | "match" | "fork" | undefined} */
-  part(event) {
-    const { story, trigger } = this.report;
-    if (
-      story
-        ? event.id === story.focus || this.verdictsOf(event).some((it) => it.outcome === "violated")
-        : event.id === trigger
-    ) {
-      return "trigger";
+  /** What it is to the verdict, the weightiest first. @param {ChainEvent} event @returns {Part[]} */
+  parts(event) {
+    const { story } = this.report;
+    if (!story) {
+      return this.marks.get(event.id)?.parts ?? [];
     }
-    if (this.report.matches.includes(event.id)) {
-      return "match";
-    }
-    return this.forks.has(event.id) ? "fork" : undefined;
+    const broke = this.verdictsOf(event).some((it) => it.outcome === "violated");
+    return broke || event.id === story.focus ? ["trigger"] : [];
+  }
+
+  /** @param {ChainEvent} event */
+  tone(event) {
+    return this.parts(event)[0] ?? (this.triggerPast.has(event.id) ? "past" : "other");
   }
 
   /** @param {ChainEvent} event */
@@ -113,83 +101,74 @@ export class Layout {
     return this.report.story?.verdicts.filter((verdict) => verdict.trigger === event.id) ?? [];
   }
 
-  /** A report of release 0.1.0 does not say, so its links and clocks do. @param {ChainEvent} match */
-  order(match) {
-    if (match.standing) {
-      return match.standing.order;
+  /** Its parts in words, or in a story its verdicts. @param {ChainEvent} event */
+  role(event) {
+    if (this.report.story) {
+      return outcomes(this.verdictsOf(event));
     }
-    if (this.triggerPast.has(match.id)) {
-      return "before";
-    }
-    if (this.pastOf(match.id).has(this.report.trigger)) {
-      return "after";
-    }
-    const trigger = this.report.events.find(({ id }) => id === this.report.trigger) ?? match;
-    return millis(match.time) > millis(trigger.time) ? "later" : "earlier";
+    return this.parts(event)
+      .map((part) =>
+        part === "match" && event.standing ? `match, ${ORDERS[event.standing.order]}` : PARTS[part],
+      )
+      .join(", ");
   }
 
-  /** Hides the first rows, if they lead on only through threads' waits and a pause follows. */
-  foldAwaitedLongBefore() {
-    /** @param {ChainEvent} event */
-    const isWait = (event) => event.thread !== undefined && event.kind === "receive";
-    const waits = new Set(this.report.events.filter(isWait).map(({ id }) => id));
-    const early = new Set();
-    for (const [at, { events }] of this.rows.entries()) {
-      const last = events[1] ?? events[0];
-      const next = this.rows[at + 1]?.events[0];
-      if (!next || events.some((event) => this.part(event))) {
-        return;
-      }
-      early.add(events[0].id).add(last.id);
-      if (
-        isWait(last) &&
-        millis(next.time) - millis(last.time) > LONG_BEFORE_MS &&
-        this.report.links.every(
-          ({ from, to }) => !early.has(from) || early.has(to) || waits.has(from),
-        )
-      ) {
-        hide(this.rows.slice(0, at + 1));
-      }
-    }
+  /** What the chain does not show of its causes. @param {ChainEvent} event */
+  caveat(event) {
+    return [this.marks.get(event.id)?.note, event.waitsLeftOut && "other waits not shown"]
+      .filter(Boolean)
+      .join(" · ");
   }
 
-  /** Hides the middle of each loop: rows whose like is both earlier and later in the chain. */
-  foldLoops() {
-    /** @param {Row} row */
-    const deed = (row) => row.events.map((event) => `${laneOf(event)} ${what(event)}`).join();
-    const deeds = this.rows.map(deed);
-    const last = new Map(deeds.map((it, at) => [it, at]));
-    const first = new Map([...deeds.entries()].reverse().map(([at, it]) => [it, at]));
-    let start = 0;
-    this.rows.forEach((row, at) => {
-      const ends = [first, last].some((places) => places.get(deeds[at] ?? "") === at);
-      if (ends || row.events.some((event) => this.part(event))) {
-        hide(this.rows.slice(start, at));
-        start = at + 1;
+  /** For one drawing. A field that runs down the whole chain is written once, and again where it is judged. */
+  newsOfFields() {
+    /** @type {Map<string, string>} */
+    const written = new Map();
+    return (/** @type {ChainEvent[]} */ events) => {
+      const judged = events.some((event) => this.parts(event)[0]);
+      const fields = events
+        .flatMap((event) => Object.entries(event.fields))
+        .filter(([name, field]) => judged || written.get(name) !== String(field));
+      for (const [name, field] of fields) {
+        written.set(name, String(field));
       }
-    });
+      return Object.fromEntries(fields);
+    };
   }
 
-  /** In a long chain, hides the stretches that are far from its ends and from its verdict. */
-  foldStretches() {
-    if (this.rows.filter((row) => !row.hidden).length <= ROWS_UNFOLDED) {
-      return;
+  /** How long after the trigger, in ms. @param {ChainEvent} event */
+  offset(event) {
+    return millis(event.time) - millis(this.get(this.report.trigger).time);
+  }
+
+  /** A missing event is shown where it was due, and a loss where it began. @param {Line[]} lines */
+  withMissing(lines) {
+    const { story, missing, matches, trigger, clauseText } = this.report;
+    for (const loss of story?.losses ?? []) {
+      const next = lines.findIndex(
+        (line) => "event" in line && millis(line.event.time) > millis(loss.from),
+      );
+      lines.splice(next < 0 ? lines.length : next, 0, { missing: `Missing: ${lossText(loss)}` });
     }
-    const first = this.rows.findIndex((row) => !row.hidden);
-    const landmarks = this.rows.flatMap((row, at) =>
-      at === first || row.events.some((event) => this.part(event)) ? [at] : [],
-    );
-    landmarks.push(this.rows.length - 1);
-    landmarks.reduce((previous, landmark) => {
-      hide(this.rows.slice(previous + CONTEXT_ROWS, Math.max(0, landmark - CONTEXT_ROWS)));
-      return landmark;
-    });
+    if (missing) {
+      const at = /^must\s+be\s+(preceded|caused)/.test(clauseText)
+        ? lines.findIndex((line) => "event" in line && line.event.id === trigger)
+        : lines.length;
+      const lead = matches.length > 0 ? "Needed" : "Missing";
+      lines.splice(at, 0, { missing: `${lead}: ${missing}` });
+    }
+    return lines;
   }
 }
 
-/** @param {Row[]} stretch */
-function hide(stretch) {
-  for (const row of stretch) {
-    row.hidden ||= stretch.length >= FOLD_LEAST;
-  }
+/** Such as "paid clause 2 violated, 2 held". @param {StoryVerdict[]} verdicts */
+function outcomes(verdicts) {
+  return [...new Set(verdicts.map((it) => it.outcome))]
+    .map((outcome) => {
+      const alike = verdicts.filter((it) => it.outcome === outcome);
+      const clauses = new Set(alike.map((it) => `${it.rule} clause ${it.clause}`));
+      const named = clauses.size <= (outcome === "violated" ? VIOLATIONS_NAMED : 1);
+      return `${named ? [...clauses].join(" and ") : clauses.size} ${outcome.replace("-", " ")}`;
+    })
+    .join(", ");
 }

@@ -1,5 +1,5 @@
 import { get, getText, ifAbsent } from "../api.js";
-import { diagram } from "../diagram/diagram.js";
+import { chainPart } from "../diagram/chain.js";
 import { badge, facts, html, note, part, section } from "../dom.js";
 import {
   duration,
@@ -17,6 +17,7 @@ import { aftermathPart, lacksLaterEvent } from "./aftermath.js";
 import { drawContext } from "./context.js";
 
 const FINDINGS_SHOWN = 8;
+const OUTLINED = { outline: "true" };
 
 /** @type {Record<string, string>} */
 const ASSUMPTIONS = {
@@ -31,20 +32,22 @@ const ASSUMPTIONS = {
 
 /** @param {string} id @returns {View} */
 export function reportView(id) {
-  return chainView(async () => ({ report: await get(`reports/${id}`) }));
+  return chainView(async () => ({ report: await get(`reports/${id}`, OUTLINED) }));
 }
 
 /** @param {string} id @returns {View} */
 export function suspectView(id) {
   return chainView(async () => {
-    /** @type {Gap | undefined} */
-    const gap = await get(`suspects/${id}`).catch(ifAbsent);
-    const suspect = gap?.suspects?.find((candidate) => candidate.id === id);
-    if (suspect) {
-      return { report: suspect, gapId: gap?.id };
+    /** @type {[Gap | undefined, Outlined | undefined]} */
+    const [gap, suspect] = await Promise.all([
+      get(`suspects/${id}`, { chains: "false" }).catch(ifAbsent),
+      get(`suspects/${id}/chain`, OUTLINED).catch(ifAbsent),
+    ]);
+    if (gap && suspect) {
+      return { report: suspect, gapId: gap.id };
     }
-    /** @type {Violation | undefined} */
-    const report = await get(`reports/${id}`).catch(ifAbsent);
+    /** @type {Outlined | undefined} */
+    const report = await get(`reports/${id}`, OUTLINED).catch(ifAbsent);
     if (!report) {
       throw new Error(`no suspect has the id ${id}. It was cleared, or deleted.`, { cause: 404 });
     }
@@ -52,7 +55,7 @@ export function suspectView(id) {
   });
 }
 
-/** @typedef {{report: Violation, gapId?: string}} Shown a suspect has a gap */
+/** @typedef {{report: Outlined, gapId?: string}} Shown a suspect has a gap */
 
 /** @param {() => Promise<Shown>} load */
 function chainView(load) {
@@ -72,7 +75,7 @@ function chainView(load) {
   const details = part((/** @type {ChainEvent[]} */ events) =>
     events.map((event) => drawEvent(event)),
   );
-  const chain = diagram(details.update);
+  const chain = chainPart(details.update);
   const body = html(
     "div",
     { class: "report", hidden: "" },
@@ -112,7 +115,6 @@ function chainView(load) {
       heading.update({ report, gapId });
       aftermath.element.hidden = !lacksLaterEvent(report);
       rule.update({ report, group });
-      chain.update(report);
       // A report may still grow for a short while.
       settled = !gapId && millis(status.now) - millis(report.settledAt) > 60_000;
       await tellAround(status);
@@ -134,8 +136,11 @@ function chainView(load) {
     around.element.hidden = !context;
     around.update(context ?? { links: [] });
     rule.update({ report, group });
+    // It takes the room that the lines above it leave.
+    chain.update(report);
     if (!gapId && lacksLaterEvent(report)) {
       await aftermath.load(report, status);
+      chain.update(report);
     }
   }
 }
@@ -149,7 +154,7 @@ function drawHeading({ report, gapId }, exportTrouble) {
       html("h1", {}, gapId ? badge("Suspect", "doubt") : badge("Violation", "bad"), report.summary),
       !gapId && html("div", { class: "actions" }, ...exportButtons(report.id, exportTrouble)),
     ),
-    ...findings(report).map((text) => html("p", { class: "finding" }, text)),
+    html("p", { class: "finding" }, findings(report)),
     gapId &&
       note(
         "Not a report: what was lost in ",
@@ -166,13 +171,11 @@ function drawHeading({ report, gapId }, exportTrouble) {
   ];
 }
 
-/** Whether the match was missing, concurrent or later. @param {Violation} report */
+/** Why the clause is broken. A later event may have come since. @param {Outlined} report */
 function findings(report) {
-  const { missing, matches, events, settledAt } = report;
-  const until = lacksLaterEvent(report) ? ` by ${utc(settledAt)} UTC` : "";
-  return missing && matches.length === 0
-    ? [`No event that fits the clause was seen${until}.`]
-    : events.flatMap((event) => event.standing?.text ?? []).slice(0, FINDINGS_SHOWN);
+  const why = [...new Set(report.outline.why)].slice(0, FINDINGS_SHOWN);
+  const until = `The wait ended at ${utc(report.settledAt, report.wallClocksAheadMs)} UTC.`;
+  return [...why, ...(lacksLaterEvent(report) ? [until] : [])].join(" ");
 }
 
 /** @param {Violation} report @param {Group} [group] */
@@ -252,7 +255,7 @@ export function drawEvent(event, ...links) {
         event.step !== undefined && `${event.step}${event.continuation ? ", in a callback" : ""}`,
       Trace: traces([event]),
       Span: event.trace && html("code", {}, event.trace.span),
-      Node: event.node,
+      Node: [event.node, event.service, event.version].filter(Boolean).join(", "),
       Time: event.time.replace("T", " ").replace("Z", " UTC"),
     }),
     html(

@@ -265,9 +265,14 @@ export function drawGroups(groups, { page, ...search }, listing) {
       { class: "seen" },
       html("time", {}, `first ${utc(group.first)}`),
       html("time", {}, `last ${utc(group.last)}`),
-      group.everyMs !== undefined && html("span", {}, `lately ${pace(group.everyMs)}`),
     ),
-    html("a", { href: listing.chain(group.example), class: "nowrap" }, "Latest chain"),
+    html(
+      "div",
+      {},
+      html("a", { href: listing.chain(group.example), class: "nowrap" }, "Latest chain"),
+      group.everyMs !== undefined &&
+        html("div", { class: "seen", title: "Lately" }, pace(group.everyMs)),
+    ),
   ]);
   return (
     groups.length > 0 &&

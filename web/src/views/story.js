@@ -1,6 +1,6 @@
 import { go, typedInto } from "../address.js";
 import { get } from "../api.js";
-import { diagram } from "../diagram/diagram.js";
+import { chainPart } from "../diagram/chain.js";
 import { badge, html, note, part, section, show } from "../dom.js";
 import {
   clipped,
@@ -105,7 +105,7 @@ export function storyPart(query, onShown) {
     }
     try {
       /** @type {Story} */
-      const story = await get("trace", { ...query, job });
+      const story = await get("trace", { ...query, job, outline: "true" });
       job = story.progress?.job ?? "";
       done = !story.progress;
       show(element, story.progress ? [progress(story, story.progress)] : draw(story, query));
@@ -203,9 +203,18 @@ function drawEvents(story, whole, subject) {
       ),
     ),
   );
-  const chain = diagram(details.update);
-  const trigger = story.focus ?? events[0].id;
-  chain.update({ events, links, trigger, matches: [], clauseText: "", story });
+  const chain = chainPart(details.update);
+  const trigger =
+    story.focus ?? story.outline?.rows?.find((row) => row.event)?.event ?? events[0].id;
+  chain.update({
+    events,
+    links,
+    outline: story.outline ?? {},
+    trigger,
+    matches: [],
+    clauseText: "",
+    story,
+  });
   return html(
     "div",
     { class: "report" },
@@ -236,7 +245,7 @@ function drawVerdicts({ verdicts, events, matches }, subject, select) {
           {},
           html(
             "button",
-            { click: () => select(trigger), title: "Show it in the diagram" },
+            { click: () => select(trigger), title: "Show it in the chain" },
             `${event.time.slice(11, 23).replace("Z", "")} ${what(event)} ${clipped(values(event.fields), FIELDS_WIDTH)}`,
           ),
         ),

@@ -37,7 +37,7 @@ final class KnownParameters {
           List.of("after", "lineage", "kinds", "limit", "waitMs", "chains");
       case "gaps" -> List.of("after", "lineage", "limit", "key", "keys", "chains");
       case "gaps/{id}", "suspects/{id}" -> List.of("chains");
-      case "reports/{id}" -> List.of("format", "outline");
+      case "reports/{id}" -> List.of("format", "outline", "full");
       case "suspects/{id}/chain" -> List.of("outline");
       case "alerted" -> List.of("rule", "assumed");
       case "trace" ->

@@ -9,11 +9,14 @@ import io.causeline.api.export.Export;
 import io.causeline.ledger.SoughtKey;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
+import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
+import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Story;
 import io.causeline.report.coverage.LeftTriggers;
+import io.causeline.report.outline.ChainGraph;
 import io.causeline.report.outline.Outline;
 import io.causeline.wire.Sighting;
 import io.javalin.config.RoutesConfig;
@@ -143,19 +146,27 @@ final class ReadRoutes {
     String id = http.pathParam("id");
     Report suspect =
         archive().suspect(id).orElseThrow(() -> Refusal.notFound("no suspect has the id " + id));
-    outlined(http, suspect, () -> Outline.of(suspect));
+    outlined(http, suspect);
   }
 
   private void story(Context http) {
     Story story = backend.story(StoryParameters.read(http), Query.text(http, "job"));
-    outlined(http, story, () -> Outline.of(story));
+    outlined(http, story, story.events(), story.links(), () -> Outline.of(story));
+  }
+
+  private static void outlined(Context http, Report report) {
+    outlined(http, report, report.events(), report.links(), () -> Outline.of(report));
   }
 
   /** Only on request, so that a report is otherwise the same by every path. */
-  private static void outlined(Context http, Object chain, Supplier<Outline> outline) {
+  private static void outlined(
+      Context http, Object chain, List<Event> events, List<Link> links, Supplier<Outline> outline) {
     http.json(
         Query.flag(http, "outline", false)
-            ? Json.MAPPER.<ObjectNode>valueToTree(chain).putPOJO("outline", outline.get())
+            ? Json.MAPPER
+                .<ObjectNode>valueToTree(chain)
+                .putPOJO("events", new ChainGraph(events, links).events())
+                .putPOJO("outline", outline.get())
             : chain);
   }
 
@@ -165,9 +176,10 @@ final class ReadRoutes {
     Report report =
         archive().report(id).orElseThrow(() -> Refusal.notFound("no report has the id " + id));
     if (format == Export.JSON) {
-      outlined(http, report, () -> Outline.of(report));
+      outlined(http, report);
     } else {
-      http.contentType(format.mediaType()).result(bytes(format.of(report)));
+      http.contentType(format.mediaType())
+          .result(bytes(format.of(report, Query.flag(http, "full", false))));
     }
   }
 

@@ -9,12 +9,15 @@ import io.causeline.api.export.ChainLayout;
 import io.causeline.api.export.Export;
 import io.causeline.report.Event;
 import io.causeline.report.Json;
+import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.TracesData;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -27,7 +30,7 @@ class ExportTest {
 
   @Test
   void linksOutrankClocks() {
-    assertThat(new ChainLayout(Samples.report(1, "paid", "D-1")).events())
+    assertThat(new ChainLayout(Samples.report(1, "paid", "D-1"), true).events())
         .extracting(Event::id)
         .containsExactly("ask", "got", "release", "ack");
   }
@@ -48,7 +51,7 @@ class ExportTest {
 
   @Test
   void officialClassesReadTheOtlpTrace() throws IOException {
-    JsonNode json = Json.MAPPER.readTree(Export.OTLP.of(Samples.report(7, "paid", HOSTILE)));
+    JsonNode json = Json.MAPPER.readTree(Export.OTLP.of(Samples.report(7, "paid", HOSTILE), true));
     // OTLP/JSON departs from protobuf's JSON in one way: ids are hexadecimal, not base64.
     for (String id : List.of("traceId", "spanId", "parentSpanId")) {
       for (JsonNode owner : json.findParents(id)) {
@@ -70,6 +73,46 @@ class ExportTest {
     assertThat(dock.get(1).getStatus().getMessage()).isEqualTo("released early");
     assertThat(HexFormat.of().formatHex(dock.get(1).getTraceId().toByteArray()))
         .isEqualTo(Samples.id(7));
+  }
+
+  @Test
+  void aLongChainIsFoldedUnlessItIsAskedForInFull() throws IOException {
+    Report report = relayed(300);
+    String diagram = Export.MERMAID.of(report);
+    JsonNode spans = Json.MAPPER.readTree(Export.OTLP.of(report)).findValue("spans");
+    List<String> ids = spans.findValuesAsText("spanId");
+
+    assertThat(diagram.lines()).hasSizeLessThan(60);
+    assertThat(diagram).contains("trigger - receives Pass", "Folded - ", "-->>");
+    assertThat(Export.MERMAID.of(report, true).lines().filter(it -> it.contains("->>")))
+        .hasSize(150);
+    assertThat(spans).hasSizeLessThan(25);
+    assertThat(spans.findValuesAsText("name").stream().filter(it -> it.endsWith(" Pass")))
+        .hasSize(300);
+    assertThat(spans.findValuesAsText("parentSpanId")).hasSize(spans.size() - 1).isSubsetOf(ids);
+    assertThat(Json.MAPPER.readTree(Export.OTLP.of(report, true)).findValue("spans")).hasSize(300);
+    TracesData.Builder read = TracesData.newBuilder();
+    JsonFormat.parser().merge(Export.OTLP.of(report), read);
+    assertThat(read.getResourceSpans(0).getScopeSpans(0).getSpans(0).getEventsCount()).isOne();
+  }
+
+  /** One message that is passed from actor to actor, and whose last receive is the trigger. */
+  private static Report relayed(int count) {
+    List<Event> events = new ArrayList<>();
+    List<Link> links = new ArrayList<>();
+    Report plain = Samples.report(1, "paid", "D-1");
+    for (int at = 0; at < count; at++) {
+      String id = at == count - 1 ? plain.trigger() : "e" + at;
+      Event.Kind kind = at % 2 == 0 ? Event.Kind.SEND : Event.Kind.RECEIVE;
+      String actor = "Relay/" + (at + 1) / 2;
+      Instant time = Samples.START.plusMillis(at);
+      events.add(new Event(id, kind, "n", actor, null, null, 1L, false, "Pass", Map.of(), time));
+      if (at > 0) {
+        links.add(
+            new Link("e" + (at - 1), id, at % 2 == 0 ? Link.Kind.SAME_ACTOR : Link.Kind.MESSAGE));
+      }
+    }
+    return plain.withChain(true, List.of(), events, links);
   }
 
   @Test

@@ -128,9 +128,9 @@ final class ReportsCommand implements Callable<Integer> {
               ? ReportText.of("VIOLATION", report, full)
               : ReportText.withRule(report, full));
     } else if (format == Export.MERMAID) {
-      Out.lines(format.of(report));
+      Out.lines(format.of(report, full));
     } else {
-      Out.line(format.of(report));
+      Out.line(format.of(report, full));
     }
   }
 

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class ChainLayout {
   private final ChainGraph chain;
   private final Outline outline;
+  private final Map<String, List<Outline.Path>> into;
   private final Map<String, Outline.Part> parts = new HashMap<>();
 
-  public ChainLayout(Report report) {
+  public ChainLayout(Report report, boolean full) {
     chain = new ChainGraph(report.events(), report.links());
-    outline = Outline.of(report);
+    outline = full ? Outline.whole(report) : Outline.of(report);
+    into = outline.links().stream().collect(Collectors.groupingBy(Outline.Path::to));
     outline.rows().forEach(row -> row.parts().forEach(it -> parts.putIfAbsent(row.event(), it)));
   }
 
@@ -38,24 +40,31 @@ public final class ChainLayout {
     return outline;
   }
 
-  public List<Link> linksInto(Event event) {
-    return chain.linksInto(event);
+  /** The ways to a shown event from the other shown ones. */
+  List<Outline.Path> pathsInto(Event event) {
+    return into.getOrDefault(event.id(), List.of());
   }
 
-  public Event source(Link link) {
-    return chain.get(link.from());
+  /** The receive of a row's send, if that is folded into the row. */
+  Optional<Event> foldedReceive(Outline.Row row) {
+    return row.folded().stream()
+        .map(chain::get)
+        .filter(it -> sendOf(it).filter(send -> send.id().equals(row.event())).isPresent())
+        .findFirst();
   }
 
   /** The send that this event receives, if the chain has it. */
   Optional<Event> sendOf(Event event) {
-    return linksInto(event).stream()
+    return chain.linksInto(event).stream()
         .filter(link -> link.kind() == Link.Kind.MESSAGE)
         .findFirst()
-        .map(this::source);
+        .map(link -> chain.get(link.from()));
   }
 
-  boolean isReceived(Event send) {
-    return chain.linksOutOf(send).stream().anyMatch(link -> link.kind() == Link.Kind.MESSAGE);
+  boolean hasShownReceive(Event send) {
+    return chain.linksOutOf(send).stream()
+        .flatMap(link -> pathsInto(chain.get(link.to())).stream())
+        .anyMatch(path -> path.kind() == Outline.Kind.MESSAGE && path.from().equals(send.id()));
   }
 
   /** Such as "trigger", "match" or "fork", if the event has a part in the verdict. */

@@ -10,10 +10,15 @@ public enum Export {
   OTLP;
 
   public String of(Report report) {
+    return of(report, /* full= */ false);
+  }
+
+  /** Unless it is {@code full}, the chain is folded as for a terminal. JSON never is. */
+  public String of(Report report, boolean full) {
     return switch (this) {
       case JSON -> Json.MAPPER.valueToTree(report).toString();
-      case MERMAID -> Mermaid.of(report);
-      case OTLP -> Otlp.of(report).toString();
+      case MERMAID -> Mermaid.of(report, full);
+      case OTLP -> Otlp.of(report, full).toString();
     };
   }
 

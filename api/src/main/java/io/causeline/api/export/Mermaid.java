@@ -1,41 +1,39 @@
 package io.causeline.api.export;
 
+import static java.util.stream.Collectors.joining;
+
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.outline.Outline;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.Set;
 
 /** A chain as a Mermaid sequence diagram. */
 final class Mermaid {
   private final ChainLayout chain;
   private final Map<String, String> lanes = new LinkedHashMap<>();
+  private final Set<String> received = new HashSet<>();
+
+  /** Those that stand for hidden events, and wait for the next shown one. */
+  private final List<String> lines = new ArrayList<>();
+
   private final StringBuilder body = new StringBuilder();
 
   private Mermaid(ChainLayout chain) {
     this.chain = chain;
   }
 
-  static String of(Report report) {
-    Mermaid diagram = new Mermaid(new ChainLayout(report));
-    List<Event> events = diagram.chain.events();
-    for (Outline.Row row : diagram.chain.outline().rows()) {
-      if (row.event() == null) {
-        diagram.note(diagram.chain.get(row.folded().get(0)), String.valueOf(row.text()));
-        continue;
-      }
-      diagram.draw(diagram.chain.get(row.event()));
-      // The arrow of a send is drawn with its receive.
-      row.folded().stream()
-          .map(diagram.chain::get)
-          .filter(it -> diagram.chain.sendOf(it).map(Event::id).equals(Optional.of(row.event())))
-          .forEach(diagram::draw);
-    }
-    for (Event event : events) {
+  static String of(Report report, boolean full) {
+    Mermaid diagram = new Mermaid(new ChainLayout(report, full));
+    diagram.chain.outline().rows().forEach(diagram::draw);
+    for (Event event : diagram.chain.events()) {
       if (event.id().equals(report.trigger())) {
+        diagram.noteLines(event);
         diagram.note(event, "BROKEN " + report.rule() + " - " + report.clauseText());
         diagram.chain.outline().why().forEach(finding -> diagram.note(event, finding));
       }
@@ -45,20 +43,61 @@ final class Mermaid {
     return text.append(diagram.body).toString();
   }
 
-  private void draw(Event event) {
-    String lane = lane(event);
-    Optional<Event> send = chain.sendOf(event);
-    send.ifPresent(
-        from -> body.append(line(lane(from) + "->>" + lane + ": ", ChainLayout.message(event))));
-    Optional<String> part = chain.part(event);
-    if (part.isPresent()) {
-      String lines = ChainLayout.lines(event);
+  private void draw(Outline.Row row) {
+    if (row.event() == null) {
+      lines.add(String.valueOf(row.text()));
+      return;
+    }
+    Event event = chain.get(row.event());
+    noteLines(event);
+    chain.pathsInto(event).forEach(path -> arrow(path, event));
+    Optional<Event> receive = chain.foldedReceive(row);
+    String source = ChainLayout.lines(event);
+    String what = ChainLayout.what(event) + (source.isEmpty() ? "" : ", " + source);
+    if (!row.parts().isEmpty()) {
       note(
           event,
-          part.get() + " - " + ChainLayout.what(event) + (lines.isEmpty() ? "" : ", " + lines));
-    } else if (send.isEmpty() && !chain.isReceived(event)) {
-      note(event, ChainLayout.what(event));
+          row.parts().stream().map(Outline.Part::word).collect(joining(", ")) + " - " + what);
+    } else if (!hasArrow(event) && receive.isEmpty()) {
+      note(event, what);
     }
+    if (row.note() != null) {
+      note(event, row.note());
+    }
+    receive.ifPresent(it -> message(event, it));
+  }
+
+  /** They have no lane of their own. */
+  private void noteLines(Event over) {
+    lines.forEach(text -> note(over, "Folded - " + text));
+    lines.clear();
+  }
+
+  /** A dashed arrow stands for a way through folded events, from one lane to another. */
+  private void arrow(Outline.Path path, Event to) {
+    Event from = chain.get(path.from());
+    if (path.kind() == Outline.Kind.MESSAGE) {
+      message(from, to);
+    } else if (path.kind() == Outline.Kind.PATH) {
+      List<Event> via = path.via().stream().map(chain::get).toList();
+      int drawn = received.contains(via.get(0).id()) ? 1 : 0;
+      String start = lane(drawn == 1 ? via.get(0) : from);
+      if (!start.equals(lane(to))) {
+        int count = via.size() - drawn;
+        String text = count == 0 ? "then" : "through " + count + " folded";
+        body.append(line(start + "-->>" + lane(to) + ": ", text));
+      }
+    }
+  }
+
+  private boolean hasArrow(Event event) {
+    return received.contains(event.id()) || chain.hasShownReceive(event);
+  }
+
+  private void message(Event send, Event receive) {
+    received.add(receive.id());
+    Event named = receive.fields().isEmpty() ? send : receive;
+    body.append(line(lane(send) + "->>" + lane(receive) + ": ", ChainLayout.message(named)));
   }
 
   private void note(Event event, String text) {
@@ -78,6 +117,6 @@ final class Mermaid {
                 Character.isLetterOrDigit(code) || " ()/,.-_".indexOf(code) >= 0
                     ? Character.toString(code)
                     : "#" + code + ";")
-        .collect(Collectors.joining("", "  " + syntax, "\n"));
+        .collect(joining("", "  " + syntax, "\n"));
   }
 }

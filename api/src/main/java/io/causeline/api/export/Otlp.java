@@ -4,23 +4,27 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.report.Event;
 import io.causeline.report.Json;
-import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.report.Trace;
+import io.causeline.report.outline.Outline;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chain as an OTLP/JSON trace whose id is the report's. Each event is a span at its recorded
- * time. Its parent is its send, else its actor's previous event; other links are span links.
+ * A chain as an OTLP/JSON trace whose id is the report's. Each row of its outline is a span, and
+ * the events that are folded into it are that span's events. Its parent is its send, else the
+ * latest row that leads to it; other links are span links.
  */
 final class Otlp {
   private static final int KIND_INTERNAL = 1;
@@ -31,38 +35,87 @@ final class Otlp {
   private final Report report;
   private final ChainLayout chain;
 
-  private Otlp(Report report) {
+  private Otlp(Report report, boolean full) {
     this.report = report;
-    this.chain = new ChainLayout(report);
+    this.chain = new ChainLayout(report, full);
   }
 
-  static ObjectNode of(Report report) {
-    Otlp trace = new Otlp(report);
+  static ObjectNode of(Report report, boolean full) {
+    Otlp trace = new Otlp(report, full);
     ObjectNode request = Json.MAPPER.createObjectNode();
     ArrayNode resources = request.putArray("resourceSpans");
     Map<String, ArrayNode> spansByNode = new HashMap<>();
-    for (Event event : trace.chain.events()) {
-      ArrayNode spans =
-          spansByNode.computeIfAbsent(event.node(), node -> resource(resources, node));
-      trace.fill(spans.addObject(), event);
+    for (Outline.Row row : trace.chain.outline().rows()) {
+      Event event = trace.chain.get(row.event() == null ? row.folded().get(0) : row.event());
+      String run = event.node() + " " + event.version();
+      ObjectNode span =
+          spansByNode.computeIfAbsent(run, it -> resource(resources, event)).addObject();
+      trace.begin(span, row, event);
+      if (row.event() == null) {
+        trace.linkLine(span, row);
+      } else {
+        trace.fill(span, event);
+        attribute(span, "causeline.note", row.note());
+      }
     }
     return request;
   }
 
-  private static ArrayNode resource(ArrayNode resources, String node) {
+  private static ArrayNode resource(ArrayNode resources, Event event) {
     ObjectNode resource = resources.addObject();
-    attribute(resource.putObject("resource"), "service.name", node);
+    ObjectNode own = resource.putObject("resource");
+    attribute(own, "service.name", Objects.requireNonNullElse(event.service(), event.node()));
+    attribute(own, "service.version", event.version());
+    attribute(own, "service.instance.id", event.node());
     ObjectNode scope = resource.putArray("scopeSpans").addObject();
     scope.putObject("scope").put("name", "causeline");
     return scope.putArray("spans");
   }
 
-  private void fill(ObjectNode span, Event event) {
-    String nanos = Long.toString(Times.micros(event.time()) * 1000);
+  /** A span lasts from the first of its row's events to the last. */
+  private void begin(ObjectNode span, Outline.Row row, Event first) {
+    List<Event> folded = row.folded().stream().map(chain::get).toList();
+    LongSummaryStatistics nanos =
+        Stream.concat(Stream.of(first), folded.stream()).mapToLong(Otlp::nanos).summaryStatistics();
+    span.put("traceId", report.id()).put("spanId", spanId(first.id()));
+    span.put("name", row.event() == null ? row.text() : name(first));
+    span.put("kind", row.event() == null ? KIND_INTERNAL : kind(first));
+    span.put(
+        "startTimeUnixNano", Long.toString(row.event() == null ? nanos.getMin() : nanos(first)));
+    span.put("endTimeUnixNano", Long.toString(nanos.getMax()));
+    for (Event event : folded) {
+      ObjectNode within = span.withArrayProperty("events").addObject();
+      within.put("timeUnixNano", Long.toString(nanos(event))).put("name", name(event));
+      addFields(within, event);
+      linkTrace(span, event);
+    }
+  }
+
+  private static long nanos(Event event) {
+    return Times.micros(event.time()) * 1000;
+  }
+
+  private static String name(Event event) {
     String message = Objects.requireNonNullElse(event.message(), "");
-    span.put("traceId", report.id()).put("spanId", spanId(event.id()));
-    span.put("name", (event.who() + " " + ChainLayout.verb(event) + " " + message).strip());
-    span.put("kind", kind(event)).put("startTimeUnixNano", nanos).put("endTimeUnixNano", nanos);
+    return (event.who() + " " + ChainLayout.verb(event) + " " + message).strip();
+  }
+
+  private static void addFields(ObjectNode owner, Event event) {
+    event
+        .fields()
+        .forEach((name, value) -> nullableAttribute(owner, "causeline.field." + name, value));
+  }
+
+  /** A line's parent is a shown event that leads into it. */
+  private void linkLine(ObjectNode span, Outline.Row line) {
+    Set<String> hidden = Set.copyOf(line.folded());
+    chain.outline().links().stream()
+        .filter(path -> path.via().stream().anyMatch(hidden::contains))
+        .findFirst()
+        .ifPresent(path -> span.put("parentSpanId", spanId(path.from())));
+  }
+
+  private void fill(ObjectNode span, Event event) {
     link(span, event);
     attribute(span, "causeline.actor", event.actor());
     attribute(span, "causeline.step", event.step());
@@ -73,22 +126,27 @@ final class Otlp {
     attribute(
         span, "causeline.standing", event.standing() == null ? null : event.standing().text());
     attribute(span, "thread.name", event.thread());
-    event
-        .fields()
-        .forEach((name, value) -> nullableAttribute(span, "causeline.field." + name, value));
+    addFields(span, event);
     if (event.id().equals(report.trigger())) {
       span.putObject("status").put("code", STATUS_ERROR).put("message", report.summary());
       attribute(span, "causeline.rule", report.rule());
       attribute(span, "causeline.clause", report.clauseText());
       attribute(span, "causeline.missing", report.missing());
+      attribute(span, "causeline.why", String.join(" ", chain.outline().why()));
       attribute(span, "causeline.complete", report.complete());
     }
   }
 
   private void link(ObjectNode span, Event event) {
-    List<Link> links =
-        chain.linksInto(event).stream().sorted(Comparator.comparing(Link::kind)).toList();
-    for (Link link : links) {
+    Comparator<Outline.Path> latestFirst =
+        Comparator.comparing(path -> chain.get(path.from()).time(), Comparator.reverseOrder());
+    List<Outline.Path> links =
+        chain.pathsInto(event).stream()
+            .sorted(
+                Comparator.comparing((Outline.Path it) -> it.kind() != Outline.Kind.MESSAGE)
+                    .thenComparing(latestFirst))
+            .toList();
+    for (Outline.Path link : links) {
       if (span.has("parentSpanId")) {
         ObjectNode other = span.withArrayProperty("links").addObject();
         other.put("traceId", report.id()).put("spanId", spanId(link.from()));
@@ -96,6 +154,10 @@ final class Otlp {
         span.put("parentSpanId", spanId(link.from()));
       }
     }
+    linkTrace(span, event);
+  }
+
+  private static void linkTrace(ObjectNode span, Event event) {
     Trace trace = event.trace();
     if (trace != null) {
       ObjectNode traced = span.withArrayProperty("links").addObject();
