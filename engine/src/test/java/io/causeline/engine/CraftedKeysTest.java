@@ -1,5 +1,10 @@
 package io.causeline.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import io.causeline.wire.CapturePlan;
+import io.causeline.report.StoryQuery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +63,82 @@ class CraftedKeysTest {
     assertThat(payAndShip(differ, pay, new Ship(ONE, ONE)).reports()).isEmpty();
     assertThat(payAndShip(notLiteral, pay, new Ship(ONE, 0)).reports()).hasSize(1);
     assertThat(payAndShip(notLiteral, pay, new Ship(OTHER, 0)).reports()).isEmpty();
+  }
+
+  private static Scene running(String rule) throws RuleException {
+    var scene = new Scene("rule r { " + rule + " }");
+    scene.pass(ofSeconds(6));
+    return scene;
+  }
+
+  private static int reportsAfter(Scene scene) {
+    scene.pass(ofSeconds(5));
+    assertThat(scene.gaps()).isEmpty();
+    return scene.reports().size();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEntityIsNoIncarnationOfTheOther(boolean crafted) throws RuleException {
+    Scene scene =
+        running("when any sends Ship(order: o) must be preceded by any sends Pay(order: o) within 2s");
+    Scene.Entity first = scene.east.start("Cart", ONE, 0).wakes();
+    first.sends(new Pay(1, 0));
+    first.stops();
+    scene.east.start("Cart", crafted ? OTHER : ONE, 0).wakes().sends(new Ship(1, 0));
+
+    assertThat(reportsAfter(scene)).isEqualTo(crafted ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAPathGoThroughItByTheOthersName(boolean crafted) throws RuleException {
+    Scene scene =
+        running(
+            "when Dock sends Ship(order: o) must be preceded by Bank sends Pay(order: o)"
+                + " through Cart(o) within 2s");
+    Scene.Sent pay = scene.east.start("Bank", 1).wakes().sends(new Pay(ONE, 0));
+    Scene.Sent passed = scene.east.start("Cart", crafted ? OTHER : ONE, 0).receives(pay).sends("on");
+    scene.east.start("Dock", 1).receives(passed).sends(new Ship(ONE, 0));
+
+    assertThat(reportsAfter(scene)).isEqualTo(crafted ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoTheOthersStepsCloseItsWindow(boolean crafted) throws RuleException {
+    Scene scene =
+        running(
+            "when Bank sends Pay(order: o)"
+                + " must be followed by Cart(o) sends Ship(order: o) within 2 steps");
+    Scene.Sent pay = scene.east.start("Bank", 1).wakes().sends(new Pay(ONE, 0));
+    scene.east.start("Cart", crafted ? OTHER : ONE, 0).receives(pay).wakes().wakes().wakes();
+
+    assertThat(reportsAfter(scene)).isEqualTo(crafted ? 0 : 1);
+  }
+
+  @Test
+  void twoSuchElementsOfOneMessageAreTwoViolations() throws RuleException {
+    Scene scene =
+        running("when any sends Ship(order[]: o) must be preceded by any sends Pay(order: o) within 2s");
+    scene.east.start("Dock", 1).wakes().sends(new Ship(List.of(ONE, OTHER), 0));
+
+    assertThat(reportsAfter(scene)).isEqualTo(2);
+  }
+
+  @Test
+  void theStoryOfOneHasNothingOfTheOther() throws RuleException {
+    Scene scene = running("when any sends Pay(order: o) must be preceded by any sends Ship(order: o) within 2s");
+    scene.east.start("Dock", 1).wakes().sends(new Ship(ONE, 0));
+    scene.east.start("Cart", ONE, 0).wakes().sends(new Ship(0, 0));
+    scene.pass(ofSeconds(12));
+
+    assertThat(eventsInStory(scene, ONE)).isPositive();
+    assertThat(eventsInStory(scene, OTHER)).isZero();
+  }
+
+  private static int eventsInStory(Scene scene, String key) {
+    return scene.engine.story(StoryQuery.ofKey(key, "5m"), CapturePlan.EMPTY, all -> new SceneSources(scene, all, size -> {}, 0)).events().size();
   }
 
   private static long hashOf(long order) {

@@ -525,8 +525,12 @@ final class Scene {
     }
 
     Entity start(String kind, long id, int home) {
+      return start(kind, Long.toString(id), home);
+    }
+
+    Entity start(String kind, String id, int home) {
       now++;
-      ActorState actor = new ActorState(kind, Long.toString(id), null, () -> "");
+      ActorState actor = new ActorState(kind, id, null, () -> "");
       actor.setHome(home);
       agent.recorder().start(context, actor, 0, 0);
       return new Entity(agent, actor);
@@ -582,7 +586,7 @@ final class Scene {
     Entity spawn(Class<?> type, String name, long identity, Sent spawn) {
       now++;
       ActorState actor = new ActorState(null, name, type, () -> "");
-      actor.makePersistent(identity);
+      actor.makePersistent(identity, 0);
       agent.recorder().start(context, actor, spawn.id(), spawn.bits());
       return new Entity(agent, actor);
     }
@@ -729,7 +733,7 @@ final class Scene {
     }
 
     Entity becomesPersistent(long identity) {
-      actor.makePersistent(identity);
+      actor.makePersistent(identity, 0);
       now++;
       agent.recorder().startAgain(context, actor);
       return this;

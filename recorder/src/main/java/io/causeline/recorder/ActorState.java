@@ -29,8 +29,11 @@ public class ActorState {
   /** Null unless it runs a stream. */
   public @Nullable ElementRecorder elements;
 
-  /** For a persistent actor, a code of its journal and persistence id; otherwise 0. */
+  /** For a persistent actor, half a digest of its journal and persistence id; otherwise 0. */
   public long identity;
+
+  /** The other half. */
+  private long identityRest;
 
   /**
    * For an entity or a persistent actor, as {@link io.causeline.wire.Homes} has it; otherwise 0.
@@ -176,9 +179,18 @@ public class ActorState {
     return relay ? Role.Nature.RELAY : opaque ? Role.Nature.OPAQUE : Role.Nature.PLAIN;
   }
 
-  /** Makes the actor one with all others of this identity, from its next record on. */
-  public final void makePersistent(long identity) {
+  /**
+   * What records say of a persistent actor. Two ids can be made to share either half of a digest,
+   * but not both, and so without the secret not this sum.
+   */
+  public final long identityUnder(long secret) {
+    return identity + secret * identityRest;
+  }
+
+  /** Makes the actor one with all others of this digest, from its next record on. */
+  public final void makePersistent(long identity, long rest) {
     this.identity = identity;
+    identityRest = rest;
     reader = null;
   }
 

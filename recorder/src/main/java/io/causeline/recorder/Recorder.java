@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.IdCodes;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.fields.AppliedPlan;
@@ -485,6 +486,12 @@ public final class Recorder implements AutoCloseable {
   public int clusterTag() {
     Registration registration = recordWriter.registration();
     return registration == null ? 0 : Long.hashCode(registration.cluster()) | 1;
+  }
+
+  /** For names that all nodes of this cluster of monitors must code alike. */
+  public IdCodes idCodes() {
+    Registration registration = recordWriter.registration();
+    return registration == null ? IdCodes.OPEN : new IdCodes(registration.cluster());
   }
 
   /** Has a task run whenever {@link #clusterTag} may have changed. It replaces any earlier one. */

@@ -114,7 +114,7 @@ class HashedIdsTest {
 
   private long identityOf(long code) {
     ActorState cart = new ActorState(null, "cart", Cart.class, () -> "");
-    cart.makePersistent(code);
+    cart.makePersistent(code, 0);
     step(cart);
     BatchReader reader = new BatchReader();
     long identity = 0;

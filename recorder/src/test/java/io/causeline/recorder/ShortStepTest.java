@@ -86,7 +86,7 @@ class ShortStepTest {
       List<ActorState> actors = new ArrayList<>();
       for (String id : List.of("7", "dock-12345", "a-dock-whose-name-fills-many-words")) {
         ActorState actor = new ActorState(null, id, Dock.class, () -> "");
-        actor.makePersistent(actors.size() % 2);
+        actor.makePersistent(actors.size() % 2, 0);
         recorder.start(new Context(), actor, Stamp.NONE, 0);
         actors.add(actor);
       }

@@ -47,6 +47,13 @@ public record Elements(List<@Nullable Object> values) {
         : Keys.code(value) == code;
   }
 
+  /** The same for the value itself, which others' codes cannot pass for. */
+  public static boolean isOrHasValue(@Nullable Object value, @Nullable Object sought) {
+    return value instanceof Elements all
+        ? all.values.stream().anyMatch(each -> Keys.areAlike(each, sought))
+        : Keys.areAlike(value, sought);
+  }
+
   public Elements map(Function<@Nullable Object, @Nullable Object> change) {
     return new Elements(values.stream().map(change).toList());
   }

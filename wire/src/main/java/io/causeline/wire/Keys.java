@@ -32,6 +32,11 @@ public final class Keys {
     return codeOfLetters(text, Texts.lengthInCode(text), start);
   }
 
+  /** Whether two values have one code because they are one value, and not by a collision. */
+  public static boolean areAlike(@Nullable Object one, @Nullable Object other) {
+    return code(one) == code(other) && Texts.areAlike(String.valueOf(one), String.valueOf(other));
+  }
+
   static long codeOfLetters(String text, int length, long start) {
     long hash = start;
     for (int i = 0; i < length; i++) {

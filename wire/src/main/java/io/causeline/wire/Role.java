@@ -16,6 +16,8 @@ import java.util.List;
  *     all that it may turn out to be, and each record gets a {@link RecordKind#CONFIRMED} later
  * @param followsNoRead for a thread: no crossing was read on this strand so far, nor on the
  *     threads' strands that set it up. False where the agent cannot say so
+ * @param idSecret what its cluster's {@link IdCodes} are made with; 0 for a thread, and in a run or
+ *     an archive that has none
  */
 public record Role(
     String kind,
@@ -27,12 +29,14 @@ public record Role(
     boolean idComparable,
     int home,
     boolean provisional,
-    boolean followsNoRead) {
+    boolean followsNoRead,
+    long idSecret) {
 
   private static final int ID_COMPARABLE = 1;
   private static final int HAS_HOME = 2;
   private static final int PROVISIONAL = 4;
   private static final int FOLLOWS_NO_READ = 8;
+  private static final int HAS_ID_SECRET = 16;
 
   /** For actors whose class is known. */
   public Role(
@@ -44,7 +48,7 @@ public record Role(
       long idScheme,
       boolean idComparable,
       int home) {
-    this(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false);
+    this(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false, 0);
   }
 
   /** For actors that have no home. */
@@ -76,7 +80,8 @@ public record Role(
         false,
         home,
         provisional,
-        followsNoRead);
+        followsNoRead,
+        idSecret);
   }
 
   /**
@@ -94,7 +99,8 @@ public record Role(
         idComparable,
         home,
         provisional,
-        true);
+        true,
+        idSecret);
   }
 
   public Role at(int otherHome) {
@@ -108,7 +114,18 @@ public record Role(
         idComparable,
         otherHome,
         provisional,
-        followsNoRead);
+        followsNoRead,
+        idSecret);
+  }
+
+  public Role withIdSecret(long secret) {
+    return new Role(
+        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, followsNoRead, secret);
+  }
+
+  /** Equal for roles under which one entity or persistent actor has one identity. */
+  public long identityScheme() {
+    return idScheme ^ idSecret;
   }
 
   /** The provisional role of those among these actors that may yet get any of these kinds. */
@@ -123,7 +140,8 @@ public record Role(
         idComparable,
         home,
         true,
-        followsNoRead);
+        followsNoRead,
+        idSecret);
   }
 
   /** This role with the class and kinds that an outcome gives it. Identity never changes. */
@@ -136,7 +154,10 @@ public record Role(
         planVersion,
         idScheme,
         idComparable,
-        home);
+        home,
+        false,
+        false,
+        idSecret);
   }
 
   /**
@@ -190,10 +211,14 @@ public record Role(
         (idComparable ? ID_COMPARABLE : 0)
             | (home != 0 ? HAS_HOME : 0)
             | (provisional ? PROVISIONAL : 0)
-            | (followsNoRead ? FOLLOWS_NO_READ : 0));
+            | (followsNoRead ? FOLLOWS_NO_READ : 0)
+ | (idSecret != 0 ? HAS_ID_SECRET : 0));
     if (home != 0) {
       out.varint(home);
     }
+    if (idSecret != 0) {
+ out.int64(idSecret);
+}
   }
 
   public static Role read(ByteReader in) {
@@ -218,6 +243,7 @@ public record Role(
         (flags & ID_COMPARABLE) != 0,
         home,
         (flags & PROVISIONAL) != 0,
-        (flags & FOLLOWS_NO_READ) != 0);
+        (flags & FOLLOWS_NO_READ) != 0,
+ (flags & HAS_ID_SECRET) != 0 ? in.int64() : 0);
   }
 }

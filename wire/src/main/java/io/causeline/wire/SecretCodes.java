@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Codes of values that nobody can make equal without a secret, as anybody can with {@link
  * Keys#code}. A code is a polynomial of the value's bytes at a secret point, modulo a prime. So two
  * values of n bytes share one with a chance of about n in 2^64, however they were chosen. The codes
- * give the secret away, and must stay inside the monitors.
+ * give the secret away, and must stay among the monitors and agents.
  */
 public final class SecretCodes {
   private static final long PRIME = (1L << 61) - 1;

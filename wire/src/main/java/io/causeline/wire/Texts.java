@@ -68,19 +68,25 @@ public final class Texts {
       kept.appendCodePoint(isHalf(point) ? REPLACEMENT : point);
     }
     kept.append('…').append(Long.toHexString(Keys.codeOfLetters(text, text.length(), 1)));
-    return kept.append('/').append(digest(text)).toString();
+    return kept.append('/').append(HexFormat.of().formatHex(sha256(text), 0, DIGEST_BYTES)).toString();
   }
 
   /** It is of the UTF-16 units, since UTF-8 would make all halves of pairs one sign. */
-  private static String digest(String text) {
+  public static byte[] sha256(String text) {
     ByteBuffer units = ByteBuffer.allocate(Character.BYTES * text.length());
     units.asCharBuffer().put(text);
     try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(units.array());
-      return HexFormat.of().formatHex(digest, 0, DIGEST_BYTES);
+      return MessageDigest.getInstance("SHA-256").digest(units.array());
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("this JVM has no SHA-256", e);
     }
+  }
+
+  /** Whether two normal texts are one. An abridged text in an old archive has no second hash. */
+  static boolean areAlike(String one, String other) {
+    return one.equals(other)
+        || one.substring(0, lengthInCode(one)).equals(other)
+        || other.substring(0, lengthInCode(other)).equals(one);
   }
 
   /**

@@ -28,7 +28,7 @@ record Placed(Event event, Vertex record, int index) {
   boolean mayPrecedeUnderOtherId(Placed later) {
     Role role = record.type.role;
     Role laterRole = later.record.type.role;
-    return role.idScheme() != laterRole.idScheme()
+    return role.identityScheme() != laterRole.identityScheme()
         && role.outlivesIncarnations()
         && role.kind().equals(laterRole.kind())
         && record.step <= later.record.step

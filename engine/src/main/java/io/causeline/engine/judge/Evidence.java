@@ -76,7 +76,12 @@ final class Evidence {
     } else {
       parts.add(trial.record);
       for (int variable = 0; variable < check.rule.whenVariableCount(); variable++) {
-        parts.add(Keys.code(trial.bindings[variable]));
+        Object value = trial.bindings[variable];
+        parts.add(Keys.code(value));
+        // Two elements of one collection may have been made to share a code.
+        if (check.hasSeveralWays && value instanceof String && check.noteCodes.haveSecret()) {
+          parts.add(value);
+        }
       }
     }
     return Ids.of(parts.toArray());

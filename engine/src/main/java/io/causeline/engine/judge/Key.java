@@ -64,7 +64,7 @@ final class Key {
   /** The addresses of the actors that this visit has begun to watch. */
   final LongArrayList watched = new LongArrayList();
 
-  private final RecordTypes types;
+  final RecordTypes types;
 
   private final GraphMaker graphs;
   private @Nullable Graph graph;

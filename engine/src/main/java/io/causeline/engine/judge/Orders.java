@@ -68,7 +68,7 @@ final class Orders {
     if (shown && !(asks && asker.check.asksAgainLater)) {
       return Answer.YES;
     }
-    long code = asker.code(Trial.NoteKind.BEFORE, subject(a, b, through));
+    long code = asker.code(Trial.NoteKind.BEFORE, subject(asker, a, b, through));
     return noted(
         asker, code, () -> shown ? Order.YES : searched(asker, findOrder(asker, a, b, through)));
   }
@@ -121,7 +121,7 @@ final class Orders {
     if (shown && !(asks && asker.check.asksAgainLater)) {
       return Answer.of(causes);
     }
-    long code = asker.code(Trial.NoteKind.CAUSES, subject(a, b, through));
+    long code = asker.code(Trial.NoteKind.CAUSES, subject(asker, a, b, through));
     return noted(
         asker,
         code,
@@ -315,10 +315,10 @@ final class Orders {
     return row.id(a) >= row.id(b) && Stamp.node(row.id(a)) == Stamp.node(row.id(b));
   }
 
-  private long subject(int a, int b, @Nullable Through through) {
+  private long subject(Trial asker, int a, int b, @Nullable Through through) {
     long code = Keys.combine(Keys.code(row.id(a)), row.id(b));
     for (Object value : through == null ? List.of() : through.ids()) {
-      code = Keys.combine(code, Keys.code(value));
+      code = Keys.combine(code, asker.check.noteCodes.of(value));
     }
     return through == null ? code : code + 1;
   }

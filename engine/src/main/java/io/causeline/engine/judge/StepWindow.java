@@ -91,7 +91,7 @@ final class StepWindow {
       return Answer.UNKNOWN;
     }
     long code =
-        trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.address(), row.id(cell)));
+        trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.stepperCode(), row.id(cell)));
     return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
   }
 
@@ -183,7 +183,7 @@ final class StepWindow {
 
   /** For an event that a count puts outside the window, which holds only if it is its actor's. */
   private Order beyond(Trial trial, int cell, Count count) {
-    long counted = row.notes.get(trial.code(Trial.NoteKind.STEPPING_ACTOR, trial.address()));
+    long counted = row.notes.get(trial.code(Trial.NoteKind.STEPPING_ACTOR, trial.stepperCode()));
     long actor = row.actor(cell);
     boolean onStrand = row.is(cell, Cell.ON_STRAND);
     if (Identities.namesakes(counted) != Identities.namesakes(actor)) {
@@ -208,7 +208,7 @@ final class StepWindow {
     if (count.doubt != null || count.closes(trial.check) || count.through >= until) {
       return count;
     }
-    long address = trial.address();
+    long stepper = trial.stepperCode();
     long from = count.through == 0 ? earliestAfter(trial) : firstUncounted(trial, count);
     Doubt doubt = from <= key.moment.horizon() ? Doubt.EXPIRED : uncountable(trial, from, from);
     if (doubt == null && count.through != 0) {
@@ -218,12 +218,12 @@ final class StepWindow {
     if (doubt == null) {
       Vertex trigger = count.steps > 0 ? null : key.vertex(trial.cell);
       int wanted = trial.check.clause.withinSteps() + 1 - count.steps;
-      Steps.Found found = Steps.firstAfter(key.graph(), address, trigger, from, until, wanted);
+      Steps.Found found = Steps.firstAfter(key.graph(), trial.stepper(), trigger, from, until, wanted);
       List<Vertex> steps = found.steps();
       Vertex last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
       long through = last != null && steps.size() == wanted ? last.clock : until;
       doubt = found.doubt() != null ? found.doubt() : uncountable(trial, from, through);
-      long actorsNote = trial.code(Trial.NoteKind.STEPPING_ACTOR, address);
+      long actorsNote = trial.code(Trial.NoteKind.STEPPING_ACTOR, stepper);
       long counted = row.notes.get(actorsNote);
       doubt = doubt != null || last == null ? doubt : namesake(counted, last);
       if (doubt == null && last != null && count.last != Stamp.NONE) {
@@ -259,17 +259,17 @@ final class StepWindow {
   }
 
   private long undecidedStep(Trial trial) {
-    return row.notes.get(trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.address()));
+    return row.notes.get(trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.stepperCode()));
   }
 
   private long undecidedStepAt(Trial trial) {
-    return row.notes.get(trial.code(Trial.NoteKind.UNDECIDED_STEP_AT, trial.address()));
+    return row.notes.get(trial.code(Trial.NoteKind.UNDECIDED_STEP_AT, trial.stepperCode()));
   }
 
   private void noteUndecided(Trial trial, long step, long clock) {
-    row.notes.put(trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.address()), step);
+    row.notes.put(trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.stepperCode()), step);
     row.notes.put(
-        trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP_AT, trial.address()), clock);
+        trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP_AT, trial.stepperCode()), clock);
   }
 
   private Count withUndecided(Trial trial, Count sure) {
@@ -282,23 +282,23 @@ final class StepWindow {
   }
 
   private Count note(Trial trial, Count count) {
-    long address = trial.address();
+    long stepper = trial.stepperCode();
     Doubt doubt = count.doubt;
     long note =
         doubt == null
             ? Stamp.tick(count.through, count.steps)
             : Stamp.tick(doubt.ordinal(), UNCOUNTABLE);
-    row.notes.put(trial.record, trial.code(Trial.NoteKind.STEPS_COUNTED, address), note);
+    row.notes.put(trial.record, trial.code(Trial.NoteKind.STEPS_COUNTED, stepper), note);
     if (count.last != Stamp.NONE) {
-      row.notes.put(trial.record, trial.code(Trial.NoteKind.LAST_STEP, address), count.last);
+      row.notes.put(trial.record, trial.code(Trial.NoteKind.LAST_STEP, stepper), count.last);
     }
     return count;
   }
 
   /** Asks to be woken by the actor's next step. It must be called before each count. */
   void watch(Trial trial) {
-    key.scope.watches.add(trial.address(), row.key);
-    key.watched.add(trial.address());
+    key.scope.watches.add(trial.stepper().address(), row.key);
+    key.watched.add(trial.stepper().address());
   }
 
   private @Nullable Doubt uncountable(Trial trial, long from, long to) {
@@ -348,14 +348,14 @@ final class StepWindow {
   }
 
   private Count read(Trial trial) {
-    long address = trial.address();
-    long note = row.notes.get(trial.code(Trial.NoteKind.STEPS_COUNTED, address));
+    long stepper = trial.stepperCode();
+    long note = row.notes.get(trial.code(Trial.NoteKind.STEPS_COUNTED, stepper));
     if (note == Notes.ABSENT) {
       return Count.NONE;
     } else if (Stamp.index(note) == UNCOUNTABLE) {
       return new Count(0, 0, Stamp.NONE, DOUBTS[(int) Stamp.clock(note)]);
     }
-    long last = row.notes.get(trial.code(Trial.NoteKind.LAST_STEP, address));
+    long last = row.notes.get(trial.code(Trial.NoteKind.LAST_STEP, stepper));
     return new Count(
         Stamp.index(note), Stamp.clock(note), last == Notes.ABSENT ? Stamp.NONE : last, null);
   }

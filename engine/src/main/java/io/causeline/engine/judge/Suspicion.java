@@ -75,7 +75,7 @@ final class Suspicion {
     long at =
         Steps.timeOfSeen(
             key.graph(),
-            trial.address(),
+            trial.stepper(),
             key.futureBegins(trial.check, trial.cell) - trial.skew,
             key.moment.frontier(),
             allowed + 1,

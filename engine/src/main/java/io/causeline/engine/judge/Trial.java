@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.order.Steps;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.RecordType;
@@ -73,10 +74,15 @@ final class Trial {
     return read;
   }
 
-  /** The address of the actor whose steps are counted. */
-  long address() {
+  /** The actor whose steps are counted. */
+  Steps.Stepper stepper() {
     Object id = Route.valueOf(Objects.requireNonNull(check.namedActors.get(0).id()), bindings);
-    return RecordType.address(check.steppedKind(), Keys.code(id));
+    return new Steps.Stepper(check.steppedKind(), id);
+  }
+
+  /** Stands for that actor in a note's code. */
+  long stepperCode() {
+    return RecordType.address(check.steppedKind(), check.noteCodes.of(stepper().id()));
   }
 
   /** The code of a note that belongs to this trigger and clause. It is the same on any monitor. */
@@ -92,7 +98,7 @@ final class Trial {
   long valuesCode() {
     long code = 0;
     for (Object value : bindings) {
-      code = value == Route.UNBOUND ? code : Keys.combine(code, Keys.code(value));
+      code = value == Route.UNBOUND ? code : Keys.combine(code, check.noteCodes.of(value));
     }
     return code;
   }

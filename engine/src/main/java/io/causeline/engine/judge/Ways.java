@@ -100,7 +100,7 @@ final class Ways {
     int sure = 0;
     for (Vertex step :
         Steps.earliest(
-            key.graph(), trial.address(), from, Math.min(until, key.moment.frontier()))) {
+            key.graph(), trial.stepper(), from, Math.min(until, key.moment.frontier()))) {
       Order order =
           sure > 0 ? Order.YES : Search.before(key.graph(), key.vertex(trial.cell), step.id, null);
       if (order.doubt() == Doubt.UNDECIDED) {

@@ -257,11 +257,11 @@ final class Witnesses {
     long head = row.words[cell];
     int sender = (at - cell - Cell.sendersAt(head)) / 2;
     return (head & Cell.NAMES_SENDERS) != 0
-        && through.namesSender(row.words[cell + Cell.namesAt(head) + sender]);
+        && through.namesSender(row.words[cell + Cell.namesAt(head) + sender], key.types.idCodes());
   }
 
   private boolean admits(long record, long actor, int a, int b, Through through) {
-    return isOwn(record, actor, a) || isOwn(record, actor, b) || through.namesEntity(actor);
+    return isOwn(record, actor, a) || isOwn(record, actor, b) || through.namesEntity(actor, key.types.idCodes());
   }
 
   /** An actor of another cluster, or with another journal, can have the same identity. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Question;
@@ -28,6 +29,19 @@ public final class Steps {
    */
   public record Found(List<Vertex> steps, @Nullable Doubt doubt) {}
 
+  /** The actor whose steps are asked for. */
+  public record Stepper(String kind, @Nullable Object id) {
+    /** It finds the actor's steps, and those of any whose id was made to have the same code. */
+    public long address() {
+      return RecordType.address(kind, Keys.code(id));
+    }
+
+    /** A slice goes by all the kinds that a provisional role might have had. */
+    boolean took(Vertex step) {
+      return step.type.role.kinds().contains(kind) && Keys.areAlike(step.actorId(), id);
+    }
+  }
+
   private Steps() {}
 
   /**
@@ -37,10 +51,10 @@ public final class Steps {
    * @param trigger null if every step from {@code from} on is known to be after it
    */
   public static Found firstAfter(
-      Graph graph, long address, @Nullable Vertex trigger, long from, long until, int wanted) {
+      Graph graph, Stepper actor, @Nullable Vertex trigger, long from, long until, int wanted) {
     for (int limit = Math.max(FIRST_LIMIT, 2 * wanted); ; limit *= 8) {
-      Reply reply = list(graph, address, from, until, limit);
-      List<Vertex> steps = inOrder(reply, address);
+      Reply reply = list(graph, actor, from, until, limit);
+      List<Vertex> steps = inOrder(reply, actor);
       graph.spend(2L * reply.records.size());
       int first = 0;
       for (int after = steps.size(), probe = 0;
@@ -70,10 +84,10 @@ public final class Steps {
   /**
    * For the chain of a count that is in doubt: the earliest steps in this time, of any namesake.
    */
-  public static List<Vertex> earliest(Graph graph, long address, long from, long until) {
+  public static List<Vertex> earliest(Graph graph, Stepper actor, long from, long until) {
     // A busy actor has steps in every old slice.
     long recent = Math.max(from, graph.moment.horizon() + 1);
-    return inOrder(list(graph, address, recent, until, FIRST_LIMIT), address).stream()
+    return inOrder(list(graph, actor, recent, until, FIRST_LIMIT), actor).stream()
         .filter(step -> !step.type.isUndecided())
         .toList();
   }
@@ -83,9 +97,9 @@ public final class Steps {
    * its order with the trigger, or 0.
    */
   public static long timeOfSeen(
-      Graph graph, long address, long from, long until, int nth, long trigger) {
+      Graph graph, Stepper actor, long from, long until, int nth, long trigger) {
     long recent = Math.max(from, graph.moment.horizon() + 1);
-    return inOrder(list(graph, address, recent, until, FIRST_LIMIT + nth), address).stream()
+    return inOrder(list(graph, actor, recent, until, FIRST_LIMIT + nth), actor).stream()
         .filter(step -> step.id != trigger)
         .skip(nth - 1L)
         .mapToLong(step -> step.clock)
@@ -93,7 +107,8 @@ public final class Steps {
         .orElse(0);
   }
 
-  private static Reply list(Graph graph, long address, long from, long until, int limit) {
+  private static Reply list(Graph graph, Stepper actor, long from, long until, int limit) {
+    long address = actor.address();
     var question =
         new Question(
             Question.Kind.STEPS, Walk.OWN, new long[0], new long[] {address}, from, until, limit);
@@ -104,17 +119,11 @@ public final class Steps {
         .await();
   }
 
-  private static List<Vertex> inOrder(Reply reply, long address) {
+  private static List<Vertex> inOrder(Reply reply, Stepper actor) {
     return reply.records.stream()
-        .filter(step -> step.clock < reply.cutAt && hasAddress(step, address))
+        .filter(step -> step.clock < reply.cutAt && actor.took(step))
         .sorted(Vertex.BY_CLOCK)
         .toList();
-  }
-
-  /** A slice goes by all the kinds that a provisional role might have had. */
-  private static boolean hasAddress(Vertex step, long address) {
-    long id = Keys.code(step.actorId());
-    return step.type.hasAddress(id, address);
   }
 
   /**

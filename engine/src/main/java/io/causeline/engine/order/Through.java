@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.wire.IdCodes;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
@@ -65,9 +66,9 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
   }
 
   /** Whether it surely names the entity that has this identity. */
-  public boolean namesEntity(long identity) {
+  public boolean namesEntity(long identity, IdCodes codes) {
     for (int at = 0; at < actors.size(); at++) {
-      if (hasAddress(at) && Identities.hasAddress(identity, address(at))) {
+      if (hasAddress(at) && Identities.hasAddress(identity, address(at, codes))) {
         return true;
       }
     }
@@ -75,12 +76,12 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
   }
 
   /** Whether it names a sender of a cell, by that sender's {@linkplain ThroughNames name}. */
-  public boolean namesSender(long name) {
+  public boolean namesSender(long name, IdCodes codes) {
     for (int at = 0; at < actors.size(); at++) {
       ActorPattern actor = actors.get(at);
       if (actor.id() == null
           ? actor.kind() != null && name == Keys.code(actor.kind())
-          : hasAddress(at) && name == address(at)) {
+          : hasAddress(at) && name == address(at, codes)) {
         return true;
       }
     }
@@ -106,7 +107,7 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
         && ids.get(at) != Route.UNBOUND;
   }
 
-  private long address(int at) {
-    return RecordType.address(Keys.code(actors.get(at).kind()), Keys.code(ids.get(at)));
+  private long address(int at, IdCodes codes) {
+    return RecordType.address(Keys.code(actors.get(at).kind()), codes.of(ids.get(at)));
   }
 }

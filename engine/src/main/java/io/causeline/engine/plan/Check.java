@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.wire.IdCodes;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
 import io.causeline.report.InstalledClause;
@@ -27,6 +28,9 @@ public final class Check {
 
   /** It stands for the clause in a trigger's notes, and is the same on every monitor. */
   public final long code;
+
+  /** They stand for values in those notes. They have no secret if keys have none. */
+  public final IdCodes noteCodes;
 
   /** When its rule's counts began. */
   public final long countedSince;
@@ -95,7 +99,9 @@ public final class Check {
       List<Slot> when,
       Slot target,
       @Nullable Slot unless,
-      @Nullable Slot historyFrom) {
+      @Nullable Slot historyFrom,
+ IdCodes noteCodes) {
+ this.noteCodes = noteCodes;
     this.index = index;
     this.installed = installed;
     this.clause = clause;

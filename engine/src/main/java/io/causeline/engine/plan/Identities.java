@@ -3,7 +3,7 @@ package io.causeline.engine.plan;
 import io.causeline.wire.Homes;
 
 /**
- * The identity of an entity or a persistent actor is a code of its name, with its {@linkplain Homes
+ * The identity of an entity or a persistent actor is a {@linkplain io.causeline.wire.IdCodes secret code} of its name, with its {@linkplain Homes
  * home} in the low bits.
  *
  * <p>One actor system runs one incarnation at a time. So records with equal identities on one node

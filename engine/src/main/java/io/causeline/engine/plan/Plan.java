@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.wire.IdCodes;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.report.InstalledClause;
@@ -162,7 +163,7 @@ public final class Plan {
               ? null
               : slot(prefix + "unless", Slot.Part.UNLESS, clause.unless(), filing, lookBack);
       var check =
-          new Check(index, installed, state, clause, when, target, unless, history(rule, filing));
+          new Check(index, installed, state, clause, when, target, unless, history(rule, filing), new IdCodes(edition.keySecret()));
       if (index == byIndex.size()) {
         byIndex.add(check);
       }

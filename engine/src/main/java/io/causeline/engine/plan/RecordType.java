@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
@@ -22,6 +23,9 @@ public final class RecordType {
 
   public final RecordKind kind;
 
+  /** Those of its role. */
+  public final IdCodes idCodes;
+
   private final Mark mark;
 
   final byte[] definition;
@@ -32,6 +36,7 @@ public final class RecordType {
     this.all = all;
     this.number = number;
     this.role = role;
+    idCodes = new IdCodes(role.idSecret());
     this.shape = shape;
     this.kind = kind;
     mark = shape == null || isMalformed(kind, shape) ? Mark.NONE : shape.mark();

@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.Definitions;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -31,6 +32,13 @@ public final class RecordTypes {
   @SuppressWarnings("VolatileArray") // It is written again after each change, which publishes that.
   private volatile RecordType[] byNumber = new RecordType[64];
 
+  private volatile IdCodes idCodes = IdCodes.OPEN;
+
+  /** Those of the latest role that has a secret. An address under other codes fits nothing. */
+  public IdCodes idCodes() {
+    return idCodes;
+  }
+
   public synchronized RecordType of(Role role, @Nullable Shape shape, RecordKind kind) {
     Parts parts = new Parts(role, shape, kind);
     RecordType type = byParts.get(parts);
@@ -45,6 +53,7 @@ public final class RecordTypes {
       byNumber = all;
       byParts.put(parts, type);
       taken.set(number);
+      idCodes = role.idSecret() == 0 ? idCodes : type.idCodes;
     }
     marked.set(type.number);
     return type;

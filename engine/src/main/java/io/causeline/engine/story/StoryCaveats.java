@@ -120,11 +120,10 @@ final class StoryCaveats {
   /** The fields in which the matches carry the value. */
   static Set<String> carriers(Collection<Vertex> matches, Scan scan) {
     Set<String> names = new TreeSet<>();
-    long code = Keys.code(scan.value());
     for (Vertex match : matches) {
       @Nullable Object[] values = match.values();
       for (int place = 1; place < values.length; place++) {
-        if (Elements.isOrHas(values[place], code) && scan.counts(match.type, place)) {
+        if (Elements.isOrHasValue(values[place], scan.value()) && scan.counts(match.type, place)) {
           names.add(match.type.fields().get(place - 1));
         }
       }

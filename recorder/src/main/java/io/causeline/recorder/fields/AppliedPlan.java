@@ -62,6 +62,10 @@ public final class AppliedPlan {
   final @Nullable CurrentSpan currentSpan;
 
   private final long idScheme;
+
+  /** The cluster's random id, which only its monitors and agents know. */
+  public final long idSecret;
+
   private final boolean hashesByClass;
 
   private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
@@ -125,6 +129,7 @@ public final class AppliedPlan {
     this.sightings = sightings;
     assignment = assigned.number();
     plan = assigned.plan();
+    idSecret = assigned.node().cluster();
     idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(assigned.keyPrint());
     hashesByClass =
         plan.kinds().stream()
@@ -313,7 +318,7 @@ public final class AppliedPlan {
         noRules && key.nature() != Role.Nature.OPAQUE && key.nature() != Role.Nature.RELAY;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
     return new Role(
-        ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true, key.home());
+        ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true, key.home()).withIdSecret(idSecret);
   }
 
   Shape shapeOf(BuiltIn builtIn) {

@@ -161,7 +161,7 @@ public final class Reading {
       into.putWords(definition());
     }
     if (hasIdentity) {
-      into.putWord(actor.identity);
+      into.putWord(actor.identityUnder(role.appliedPlan.idSecret));
     }
     actor.putId(into);
   }

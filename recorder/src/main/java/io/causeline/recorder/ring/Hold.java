@@ -222,7 +222,7 @@ public final class Hold {
     if (role != null) {
       payload.defines = true;
       payload.putWords(role.bare.definition());
-      payload.putWord(identity);
+      payload.putWord(identity == 0 ? 0 : actor.identityUnder(role.appliedPlan.idSecret));
     }
     Activity aside = new Activity();
     aside.clock = actor.clock;

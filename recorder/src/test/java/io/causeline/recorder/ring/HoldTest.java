@@ -228,7 +228,7 @@ class HoldTest {
     ActorState pending = new ActorState(null, "p", Berth.class, () -> "");
     recorder.openStart(context, pending, Stamp.NONE, 0);
     recorder.send(context, new Audit(7));
-    pending.makePersistent(5);
+    pending.makePersistent(5, 0);
     assertThat(recorder.closeStart(context, pending)).isTrue();
     pass(SLOW_MILLIS);
     assertThat(entries())
@@ -401,7 +401,7 @@ class HoldTest {
       ActorState starting = new ActorState(null, "after " + millis, Yard.class, () -> "");
       recorder.openStart(context, starting, Stamp.NONE, 0);
       pass(millis);
-      starting.makePersistent(5);
+      starting.makePersistent(5, 0);
       recorder.closeStart(context, starting);
     }
     assertThat(entries())

@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.actors;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.causeline.wire.IdCodes;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.wire.Keys;
 
@@ -10,6 +12,9 @@ import io.causeline.wire.Keys;
  * @param uid the number that tells it from its namesakes, or 0 for any of them
  */
 record Address(long parent, String name, int uid) {
+  /** For names that are compared only within this JVM. */
+  static final IdCodes LOCAL_CODES = new IdCodes(ThreadLocalRandom.current().nextLong() | 1);
+
   static Address of(Object path) {
     return new Address(
         codeOf(Reflect.call(path, "parent")),
@@ -30,7 +35,7 @@ record Address(long parent, String name, int uid) {
 
   /** A code of the whole path. */
   long key() {
-    return Keys.combine(parent, Keys.code(name));
+    return Keys.combine(parent, LOCAL_CODES.of(name));
   }
 
   /** Each actor system has its own root, though several may have one name. */
@@ -45,7 +50,7 @@ record Address(long parent, String name, int uid) {
       } else if (stepsUp > 0) {
         stepsUp--;
       } else {
-        code = Keys.combine(code, Keys.code(name));
+        code = Keys.combine(code, LOCAL_CODES.of(name));
       }
     }
     return Keys.combine(code, System.identityHashCode(at));

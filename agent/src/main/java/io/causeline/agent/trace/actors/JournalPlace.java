@@ -25,6 +25,8 @@ public final class JournalPlace {
   private static final String SNAPSHOT_LOADED = "persistence.SnapshotProtocol$LoadSnapshotResult";
 
   private final long id;
+
+  /** Stands for its store and persistence id in this JVM. */
   private final long store;
 
   /** Durable state has no writers of its own. */
@@ -53,7 +55,7 @@ public final class JournalPlace {
    */
   public JournalPlace(String persistenceId, boolean ofState, long store) {
     id = idCode(persistenceId, ofState);
-    this.store = store;
+    this.store = Keys.combine(store, Address.LOCAL_CODES.of(persistenceId));
   }
 
   /** The code by which a query names the event that it reads, as the writer's mark does. */

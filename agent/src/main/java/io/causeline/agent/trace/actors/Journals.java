@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.wire.Texts;
+import java.nio.ByteBuffer;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
@@ -184,12 +186,13 @@ public final class Journals {
       return;
     }
     traced.findHome();
-    long identity = Keys.combine(journal, Keys.code(persistenceId)) | 1;
+    ByteBuffer digest = ByteBuffer.wrap(Texts.sha256(persistenceId));
+    long identity = Keys.combine(journal, digest.getLong()) | 1;
     int slot = (int) (identity >>> 48);
     // Steps are counted, and incarnations ordered, only if each has the identity for all its life.
     if (traced.identity == 0 && !traced.hasStepped()) {
       if (LIVING.putIfAbsent(identity ^ traced.home(), traced) == null) {
-        activation.becomePersistent(identity);
+        activation.becomePersistent(identity, digest.getLong());
       } else {
         DOUBLED[slot] = true;
       }

@@ -103,7 +103,7 @@ record WholePath(Object root, List<String> names, int uid) {
   }
 
   private long code(long group) {
-    return Keys.combine(group, Keys.code(text("")));
+    return Keys.combine(group, Node.recorder().idCodes().of(text("")));
   }
 
   private String text(String system) {

@@ -330,11 +330,11 @@ public final class Activation {
   }
 
   /** Makes the actor an incarnation of the persistent actor with this identity. */
-  public void becomePersistent(long identity) {
+  public void becomePersistent(long identity, long rest) {
     if (Journals.hasOverlapped(traced(), identity)) {
       giveUpOnIdentity();
     }
-    traced().makePersistent(identity);
+    traced().makePersistent(identity, rest);
     if (traced().started) {
       opening.closeStart();
     }

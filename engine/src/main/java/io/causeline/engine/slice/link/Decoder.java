@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.wire.IdCodes;
 import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
@@ -35,11 +36,13 @@ public final class Decoder {
   private final class RoleTypes {
     final Role role;
     final long kindCode;
+    final IdCodes idCodes;
     @Nullable RecordType[] byShapeAndKind = new RecordType[0];
 
     RoleTypes(Role role) {
       this.role = role;
       kindCode = Keys.code(role.kind());
+      idCodes = new IdCodes(role.idSecret());
     }
 
     RecordType of(int place) {
@@ -138,8 +141,8 @@ public final class Decoder {
   /** It also notes the actor's role. */
   private long identify(int actor) {
     int at = reader.definedAt(actor);
-    long idCode = reader.values().code(reader.idPlace(actor));
-    boolean hasId = idCode != Keys.UNREADABLE;
+    int idPlace = reader.idPlace(actor);
+    boolean hasId = reader.values().code(idPlace) != Keys.UNREADABLE;
     int number = 2 * reader.roleIndex(at) + (hasId ? 0 : 1);
     if (number >= roles.length) {
       roles = Arrays.copyOf(roles, 2 * number + 2);
@@ -153,7 +156,7 @@ public final class Decoder {
     return switch (role.role.nature()) {
       case ENTITY ->
           Identities.of(
-              hasId ? Keys.combine(role.kindCode, idCode) : Keys.code(reader.record(at)),
+              hasId ? RecordType.address(role.kindCode, role.idCodes.of(reader.values(), idPlace)) : Keys.code(reader.record(at)),
               role.role.home());
       case PERSISTENT -> Identities.of(Keys.code(reader.identity(actor)), role.role.home());
       case THREAD -> Keys.code(reader.record(at));

@@ -445,7 +445,7 @@ public final class Linker {
         announcements.widen(Announcement.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
       } else if (handling.boundsIncarnation || handling.type.mark().hasJournalState()) {
         // An agent that names no home gives the same entity another identity.
-        long scheme = role.idScheme() ^ (Homes.realm(role.home()) == 0 ? 0 : 1);
+        long scheme = role.identityScheme() ^ (Homes.realm(role.home()) == 0 ? 0 : 1);
         announcements.widen(Announcement.Kind.ID_SCHEME, "", "", scheme, clock);
       }
     }

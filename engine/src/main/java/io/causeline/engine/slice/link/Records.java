@@ -239,6 +239,11 @@ public final class Records {
     return valuesOf(position).code(idPlace(position));
   }
 
+  /** The code that stands for the actor's id, where {@link #idCode} only finds it. */
+  long secretIdCode(int position) {
+    return type(position).idCodes.of(valuesOf(position), idPlace(position));
+  }
+
   long fieldCode(int position, int field) {
     return valuesOf(position).code(fieldsPlace(position) + field);
   }
@@ -247,11 +252,11 @@ public final class Records {
     return valuesOf(position).isOrHas(fieldsPlace(position) + field, code);
   }
 
-  @Nullable Object actorId(int position) {
+  public @Nullable Object actorId(int position) {
     return valuesOf(position).get(idPlace(position));
   }
 
-  @Nullable Object field(int position, int field) {
+  public @Nullable Object field(int position, int field) {
     return valuesOf(position).get(fieldsPlace(position) + field);
   }
 

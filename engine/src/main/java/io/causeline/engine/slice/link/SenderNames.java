@@ -31,6 +31,6 @@ final class SenderNames {
     int type = records.typeNumber(position);
     return kinds[type] != 0
         ? kinds[type]
-        : RecordType.address(kindsOfAddress[type], records.idCode(position));
+        : RecordType.address(kindsOfAddress[type], records.secretIdCode(position));
   }
 }

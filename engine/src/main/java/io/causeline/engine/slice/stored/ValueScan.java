@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.stored;
 
+import io.causeline.wire.Elements;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
@@ -168,11 +169,11 @@ final class ValueScan {
   private boolean matches(int position) {
     RecordType type = records.type(position);
     for (int field = 0; field < type.fields().size(); field++) {
-      if (records.fieldIsOrHas(position, field, code) && scan.counts(type, field + 1)) {
+      if (records.fieldIsOrHas(position, field, code) && scan.counts(type, field + 1) && Elements.isOrHasValue(records.field(position, field), scan.value())) {
         return true;
       }
     }
-    return records.idCode(position) == code && scan.counts(type, 0);
+    return records.idCode(position) == code && scan.counts(type, 0) && Keys.areAlike(records.actorId(position), scan.value());
   }
 
   /** One more than a page holds shows that there is another page. */
