@@ -46,6 +46,34 @@ def newer_than_the_backup() -> bool:
     return not wait_for(lambda: KEY in rig.reported(), 30)
 
 
+def ended_before_the_restore() -> bool:
+    """Three JVMs end while all disks are lost. One is killed, and two are newer than the backup.
+
+    The control only restarts the monitor.
+    """
+    apps = [rig.steps("old")]
+    time.sleep(5)
+    rig.back_up(0)
+    apps += [rig.steps("newer"), rig.steps("killed")]
+    rig.require_checked(time.time() + 8)
+    rig.stop() if CONTROL else rig.lose_all_disks()
+    time.sleep(8)
+    for key, app in enumerate(apps, KEY):
+        app.tell(f"release {key}")
+    time.sleep(1)
+    agents = [app.agent_pid() for app in apps]
+    apps[0].exit()
+    apps[1].exit()
+    for pid in apps[2].process.pid, *agents:
+        send_signal(pid, signal.SIGKILL)
+    rig.start() if CONTROL else rig.restore(0)
+    rig.require_ready()
+    rig.steps("successor")
+    wait_for(lambda: len(rig.reported()) == len(apps), 40)
+    rig.nodes()
+    return rig.reported() != set(range(KEY, KEY + len(apps)))
+
+
 def newer_under_load() -> bool:
     """As the next, but one shop joins after the backup."""
     return restore_under_load(one_is_newer=True)

@@ -124,9 +124,16 @@ public interface Ledger extends Changes, AutoCloseable {
 
   /**
    * Lists a node again that joined in the time which a recovery lost, so that its spool can be
-   * checked. It does nothing unless {@link Lineage#mayTakeBack} holds, and the id is free.
+   * checked. It does nothing unless {@link Lineage#mayTakeBack} holds, and the id is free or a
+   * stand-in's.
    */
   CompletableFuture<Void> takeBackNode(int id, String run, String name);
+
+  /**
+   * Lists stand-ins for such nodes that have not returned. Their records count as lost from this
+   * time, or any earlier one that was given, until the recovery.
+   */
+  CompletableFuture<Void> standInFor(List<Integer> ids, long from);
 
   /** Adds a change to {@link StoredFindings#refusedBy}, or takes it out. */
   CompletableFuture<Void> setRefused(String consumer, long change, boolean refused);

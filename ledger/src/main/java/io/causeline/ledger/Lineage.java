@@ -25,6 +25,11 @@ public record Lineage(long generation, long lostThrough, long lostFrom, int last
         && now - lostThrough < Outage.SALVAGED_MICROS;
   }
 
+  /** In place of its run, for a node that is listed only because a peer has named it. */
+  public static String runOfStandIn(int node) {
+    return "stand-in-" + node;
+  }
+
   /** What stands for the lost time of joining of a node that is taken back. */
   public long earliestSalvaged() {
     return Math.max(lostFrom, lostThrough - Outage.SALVAGED_MICROS);

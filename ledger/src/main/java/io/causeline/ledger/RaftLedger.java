@@ -313,6 +313,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> standInFor(List<Integer> ids, long from) {
+    return write(new Command.StandInFor(ids, from));
+  }
+
+  @Override
   public CompletableFuture<Void> setRefused(String consumer, long change, boolean refused) {
     return write(new Command.SetRefused(consumer, change, refused));
   }

@@ -182,6 +182,47 @@ class RestoreTest extends WithMonitors {
     }
   }
 
+  record Banned(long id) {}
+
+  @Test
+  void soIsItBesideANewerPeerThatHasEndedAndSoIsThatOnesSpoolOnceItIsFound() throws IOException {
+    ApiClient client = start(1);
+    String banned = "rule banned { never any sends Banned(id: s) }";
+    client.applyRules("test.rules", RULES.replace("1h", "1s").replace("receives", "sends") + banned);
+    monitors.get(0).close();
+    copy(ledgerOf(0), folder.resolve("backup"));
+    monitors.set(0, Monitor.start(config(0)));
+    try (Sender sender = Sender.start()) {
+      Recorder running = open(sender, "running");
+      Recorder ended = open(sender, configOf("ended").withFiles(null, folder.resolve("spool")));
+      List.of(running, ended).forEach(Recorder::watchesPeers);
+      running.associated(ended.nodeId());
+      ended.associated(running.nodeId());
+      awaitReportOf(running, client);
+      monitors.get(0).close();
+      Files.move(config(0).dir(), folder.resolve("lost"));
+      // By then both spools reach a window back from a list of peers.
+      Instant later = Instant.now().plusSeconds(7);
+      eventually().until(() -> Instant.now().isAfter(later));
+      long beforeTheLoss = lastId.get();
+      runTwoFlows(ended, running);
+      running.root(new Context(), "main", new Banned(-1));
+      ended.close();
+
+      copy(folder.resolve("backup"), ledgerOf(0));
+      monitors.set(0, Monitor.start(config(0)));
+      eventually().until(() -> !client.recoverWithout(List.of()).isEmpty());
+      eventually().until(() -> reportedIds(client).anyMatch(id -> id == -1));
+      assertThat(reportedIds(client)).containsExactly(-1L);
+
+      open(sender, configOf("finder").withFiles(null, folder.resolve("spool")));
+      eventually().until(() -> reportedIds(client).anyMatch(id -> id > beforeTheLoss));
+      awaitReportOf(running, client);
+      assertThat(reportedIds(client)).contains(beforeTheLoss + 1).allMatch(id -> id % 2 != 0);
+      assertThat(client.status().nodes()).noneMatch(node -> node.name().startsWith("unknown"));
+    }
+  }
+
   @Test
   void anAgentDropsItsPlanIfEveryDiskWasSetBackTogether() throws IOException {
     ApiClient client = start(1);
@@ -379,10 +420,16 @@ class RestoreTest extends WithMonitors {
   }
 
   private Recorder open(Sender sender, String name) {
-    Recorder recorder =
-        sender.open(
-            RecorderConfig.of(name, addresses.stream().map(MonitorAddress::toString).toList())
-                .withCredentials(credentials(Access.AGENT)));
+    return open(sender, configOf(name));
+  }
+
+  private RecorderConfig configOf(String name) {
+    return RecorderConfig.of(name, addresses.stream().map(MonitorAddress::toString).toList())
+        .withCredentials(credentials(Access.AGENT));
+  }
+
+  private Recorder open(Sender sender, RecorderConfig config) {
+    Recorder recorder = sender.open(config);
     eventually().until(() -> recorder.nodeId() != 0);
     return recorder;
   }
@@ -398,12 +445,17 @@ class RestoreTest extends WithMonitors {
   }
 
   private void runTwoFlows(Recorder recorder) {
+    runTwoFlows(recorder, recorder);
+  }
+
+  private void runTwoFlows(Recorder payment, Recorder recorder) {
     for (int flow = 0; flow < 2; flow++) {
       long id = lastId.incrementAndGet();
       Object message = id % 2 == 0 ? new Ack(id) : "go";
+      Context sent = new Context();
+      payment.root(sent, "main", message);
       Context context = new Context();
-      recorder.root(context, "main", message);
-      recorder.step(context, dock(recorder), message, context.stampId(), context.stampBits());
+      recorder.step(context, dock(recorder), message, sent.stampId(), sent.stampBits());
       recorder.send(context, new Release(id));
     }
   }

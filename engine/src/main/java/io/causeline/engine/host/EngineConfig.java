@@ -1,5 +1,6 @@
 package io.causeline.engine.host;
 
+import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
@@ -71,6 +72,11 @@ public final class EngineConfig {
 
   /** If not 0, nothing is known of this time or any earlier, whatever the roster says. */
   public long lostThrough;
+
+  /** Even a whole slice of that time can gain a node, which returns and hands in its spool. */
+  public boolean isBeforeRecovery(long slice) {
+    return slice < Slices.of(lostThrough);
+  }
 
   /** The latest {@code checkedThrough} that readers have. It can move far within a starved turn. */
   public LongSupplier checkedThrough = () -> 0;

@@ -61,6 +61,11 @@ public final class Directory {
         && (around.lastSlice >= extent.lastSlice() || !extent.whole())) {
       return;
     }
+    replace(extent, monitor);
+  }
+
+  /** As {@link #add}, for a slice that may have gained a node although it was whole. */
+  public void replace(Extent extent, String monitor) {
     removeEmptyRunsIn(extent);
     entries.put(
         extent.slice(),

@@ -58,6 +58,7 @@ final class KeptCells {
   void keep(Delivery delivery) {
     IntList lacking = delivery.outline.extent().lacking();
     if (delivery.kept
+        || config.isBeforeRecovery(delivery.slice())
         || bytes > config.sliceBytes / PART_IN_ALL
         || memoryIsScarce()
         || !areStillSilent(lacking, delivery.slice())) {

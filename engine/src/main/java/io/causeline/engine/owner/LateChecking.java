@@ -187,9 +187,11 @@ final class LateChecking {
     }
     long earliest = Math.max(notBefore, recovery - Outage.SALVAGED_MICROS);
     long from = Math.max(config.firstLogged.getAsLong(), Slices.of(earliest));
+    // A stand-in ends with the recovery itself, and brings nothing.
     List<Integer> ended =
         roster.all().stream()
             .filter(node -> node.joinedAt() < recovery && node.since() > earliest)
+            .filter(node -> node.since() != recovery)
             .map(NodeState::id)
             .filter(node -> roster.endedAt(node) != Long.MAX_VALUE)
             .toList();

@@ -68,6 +68,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.NoteEnd.class),
   @JsonSubTypes.Type(Command.ExpectNode.class),
   @JsonSubTypes.Type(Command.TakeBackNode.class),
+  @JsonSubTypes.Type(Command.StandInFor.class),
   @JsonSubTypes.Type(Command.PeerGone.class),
   @JsonSubTypes.Type(Command.NotePeers.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
@@ -145,6 +146,9 @@ public sealed interface Command {
 
   /** As {@link Ledger#takeBackNode}. */
   record TakeBackNode(int id, String run, String name) implements Command {}
+
+  /** As {@link Ledger#standInFor}. */
+  record StandInFor(List<Integer> ids, long from) implements Command {}
 
   record NotePeers(PeerNews news) implements Command {}
 

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RefusedException;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -57,13 +58,29 @@ public final class Roster {
 
   /** Nobody has waited for it since the recovery, so it is silent from the start. */
   void takeBack(Command.TakeBackNode node, Head head, Database.Writing writing) {
-    if (head.lineage.mayTakeBack(node.id(), head.time)
-        && !byId.containsKey(node.id())
-        && !idByRun.containsKey(node.run())) {
+    if (isUnreturned(node.id(), head) && !idByRun.containsKey(node.run())) {
+      idByRun.remove(Lineage.runOfStandIn(node.id()));
+      sharedIds = null;
       long from = head.lineage.earliestSalvaged();
       var state = new NodeState(node.id(), node.name(), from, Status.SILENT, from, from);
       store(new StoredNode(node.run(), state, 0), head, writing);
     }
+  }
+
+  /** It is gone as of the recovery, so that nobody waits for it or has to declare it so. */
+  void standIn(int id, long since, Head head, Database.Writing writing) {
+    NodeState earlier = get(id);
+    long from = Math.max(since, head.lineage.earliestSalvaged());
+    if (isUnreturned(id, head) && (earlier == null || from < earlier.joinedAt())) {
+      long until = head.lineage.lostThrough();
+      var state = new NodeState(id, "unknown-" + id, from, Status.GONE, until, from);
+      store(new StoredNode(Lineage.runOfStandIn(id), state, 0), head, writing);
+    }
+  }
+
+  private boolean isUnreturned(int id, Head head) {
+    return head.lineage.mayTakeBack(id, head.time)
+        && (!byId.containsKey(id) || idByRun.containsKey(Lineage.runOfStandIn(id)));
   }
 
   void setStatus(int id, Status status, long since, Head head, Database.Writing writing) {

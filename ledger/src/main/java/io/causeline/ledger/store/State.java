@@ -194,6 +194,8 @@ public final class State {
       return roster.register(node, head, writing);
     } else if (command instanceof Command.TakeBackNode node) {
       roster.takeBack(node, head, writing);
+    } else if (command instanceof Command.StandInFor nodes) {
+      nodes.ids().forEach(id -> roster.standIn(id, nodes.from(), head, writing));
     } else if (command instanceof Command.ExpectNode wish) {
       StandIns.expect(wish, this, writing);
     } else if (command instanceof Command.SetNodeStatus change) {

@@ -12,10 +12,9 @@ import java.util.List;
 final class RolledBackRuns {
   private RolledBackRuns() {}
 
-  /** Whoever ships a dead node's files does not know when its plan was applied. */
   static boolean mayBeOne(AgentMessage.Hello hello, String run, View view) {
     return hello.cluster() == view.lineageId()
-        && hello.planAppliedAt() == 0
+        && (hello.bringsRemains() || hello.planAppliedAt() == 0)
         && !view.nodeByRun().containsKey(run)
         && !view.storage().outages().isEmpty();
   }

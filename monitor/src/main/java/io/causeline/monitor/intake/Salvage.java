@@ -1,6 +1,5 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Lineage;
 import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
@@ -12,37 +11,45 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WireException;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Decides how much of its spool a node hands in after a restore, before it joins anew. It stops at
- * a batch that names a node which the roster lacks, since that one's events would count as absent.
+ * Decides how much of its spool a node hands in after a restore. The roster must list each node
+ * that a batch names, if only by a stand-in, or that one's events would count as absent.
  */
 final class Salvage {
-  /** By then the JVMs that ran through the recovery have found a monitor. */
-  private static final long PEERS_RETURN_MICROS = Timing.PROMISE;
+  /** What becomes of a batch. */
+  enum Verdict {
+    TAKEN,
+    /** No batch has yet listed all the node's peers. */
+    TOO_EARLY,
+    /** It is taken once the {@link #strangers} have stand-ins. */
+    NAMES_STRANGERS,
+    /** Neither it nor a later one is taken on this connection. */
+    LEFT
+  }
+
+  /** Whether the node is dead, so that no successor will end it. */
+  final boolean isOfRemains;
 
   private final BatchReader reader = new BatchReader();
   private final long before;
   private final Lineage lineage;
-  private final Set<Integer> listed;
-  private boolean metStranger;
+  private final Map<Integer, Long> joinedAt;
+  private List<Integer> strangers = List.of();
   private boolean knowsPeers;
   private boolean isOver;
 
   /** It {@code resumes} if the monitors have taken some of the batches already. */
-  Salvage(Lineage lineage, List<NodeState> roster, boolean resumes) {
+  Salvage(Lineage lineage, List<NodeState> roster, boolean resumes, boolean isOfRemains) {
     knowsPeers = resumes;
     before = Slices.firstMicro(Slices.of(lineage.lostThrough()));
     this.lineage = lineage;
-    listed =
-        roster.stream()
-            .filter(node -> node.joinedAt() < before)
-            .map(NodeState::id)
-            .collect(Collectors.toSet());
+    this.isOfRemains = isOfRemains;
+    joinedAt = roster.stream().collect(Collectors.toMap(NodeState::id, NodeState::joinedAt));
   }
 
   /**
@@ -54,43 +61,46 @@ final class Salvage {
     return tooEarlyBy < Outage.SALVAGED_MICROS ? 0 : Slices.of(tooEarlyBy) * 9 / 10;
   }
 
-  /**
-   * It begins at a batch that lists all the node's peers, and ends at the first that it cannot use.
-   */
-  boolean takes(BatchHeader header, byte[] batch) {
-    isOver |= Math.max(header.watermark(), header.latest()) >= before;
-    if (!isOver) {
-      metStranger =
-          !header.notices().stream().flatMapToInt(Salvage::nodesIn).allMatch(this::isKnown)
-              || !hasKnownCauses(header, batch);
-      isOver = metStranger;
-    }
+  Verdict judge(BatchHeader header, byte[] batch, long now) {
+    isOver |= strangers.isEmpty() && Math.max(header.watermark(), header.latest()) >= before;
     knowsPeers |= header.notices().stream().anyMatch(Notice.Ties.class::isInstance);
-    return knowsPeers && !isOver;
+    if (isOver || !strangers.isEmpty()) {
+      return Verdict.LEFT;
+    } else if (!knowsPeers) {
+      return Verdict.TOO_EARLY;
+    }
+    try {
+      strangers = strangersIn(header, batch);
+      isOver = !strangers.stream().allMatch(node -> lineage.mayTakeBack(node, now));
+    } catch (WireException malformed) {
+      isOver = true;
+    }
+    return isOver ? Verdict.LEFT : strangers.isEmpty() ? Verdict.TAKEN : Verdict.NAMES_STRANGERS;
   }
 
+  /** Whether no connection would bring more. */
   boolean isOver() {
     return isOver;
   }
 
-  /** Whether it ended at a peer that may be about to be taken back, so that another try is due. */
-  boolean mayGoOnSoon(long now) {
-    return metStranger && now - lineage.lostThrough() < PEERS_RETURN_MICROS;
+  List<Integer> strangers() {
+    return strangers;
   }
 
-  private boolean isKnown(int node) {
-    return node <= lineage.lastKeptNode() || listed.contains(node);
-  }
-
-  private boolean hasKnownCauses(BatchHeader header, byte[] batch) {
-    try {
-      reader.open(batch);
-    } catch (WireException malformed) {
-      return false;
-    }
-    return IntStream.range(0, header.records())
-        .mapToLong(reader::cause)
-        .allMatch(cause -> cause == Stamp.UNKNOWN || isKnown(nodeIn(cause)));
+  private List<Integer> strangersIn(BatchHeader header, byte[] batch) {
+    reader.open(batch);
+    IntStream senders =
+        IntStream.range(0, header.records())
+            .mapToLong(reader::cause)
+            .filter(cause -> cause != Stamp.UNKNOWN)
+            .mapToInt(Salvage::nodeIn);
+    long since = Math.max(header.since(), lineage.earliestSalvaged());
+    return IntStream.concat(header.notices().stream().flatMapToInt(Salvage::nodesIn), senders)
+        .filter(node -> node > lineage.lastKeptNode())
+        .filter(node -> joinedAt.getOrDefault(node, Long.MAX_VALUE) > since)
+        .distinct()
+        .boxed()
+        .toList();
   }
 
   private static int nodeIn(long cause) {

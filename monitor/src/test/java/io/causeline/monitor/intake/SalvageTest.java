@@ -23,22 +23,36 @@ class SalvageTest {
   private static final Lineage LINEAGE = new Lineage(1, RECOVERY, 1, 1);
 
   private final BatchWriter writer = new BatchWriter(1);
-  private Salvage salvage =
-      new Salvage(LINEAGE, List.of(joined(1, 0), joined(2, 0), joined(3, RECOVERY + 1)), true);
+  private Salvage salvage = salvage(true, joined(1, 0), joined(2, 0));
 
   @Test
-  void itEndsAtAMessageFromANodeThatTheRosterLacks() {
+  void itNamesASenderThatTheRosterLacksAndTakesNoMore() {
     receiveFrom(2, 10);
     assertThat(takesUpTo(19)).isTrue();
     receiveFrom(3, 20);
     assertThat(takesUpTo(29)).isFalse();
     assertThat(takesUpTo(39)).isFalse();
-    assertThat(salvage.mayGoOnSoon(RECOVERY + 1_000_000)).isTrue();
-    assertThat(salvage.mayGoOnSoon(RECOVERY + 60_000_000)).isFalse();
+    assertThat(salvage.strangers()).containsExactly(3);
+    assertThat(salvage.isOver()).isFalse();
   }
 
   @Test
-  void itEndsAtAnUnknownPastOnlyIfSuchANodeHasDatedIt() {
+  void itEndsThereIfNoStandInCanBeListed() {
+    receiveFrom(2 + Lineage.LOST_IDS, 20);
+    assertThat(takesUpTo(29)).isFalse();
+    assertThat(salvage.isOver()).isTrue();
+  }
+
+  @Test
+  void aStandInMustReachBackToTheBatch() {
+    salvage = salvage(true, joined(1, 0), joined(3, RECOVERY - 1));
+    receiveFrom(3, 20);
+    assertThat(takesUpTo(29)).isFalse();
+    assertThat(salvage.strangers()).containsExactly(3);
+  }
+
+  @Test
+  void itStopsAtAnUnknownPastOnlyIfSuchANodeHasDatedIt() {
     receive(Stamp.unknownAsOf(2, 5), 10);
     assertThat(takesUpTo(19)).isTrue();
     receive(Stamp.unknownAsOf(3, 5), 20);
@@ -46,14 +60,14 @@ class SalvageTest {
   }
 
   @Test
-  void itEndsAtANoticeOfSuchANode() {
+  void itStopsAtANoticeOfSuchANode() {
     writer.notice(new Notice.Gone(3, 10));
     assertThat(takesUpTo(19)).isFalse();
   }
 
   @Test
   void itBeginsOnlyOnceItKnowsThatNoSuchNodeIsAPeer() {
-    salvage = new Salvage(LINEAGE, List.of(joined(1, 0)), false);
+    salvage = salvage(false, joined(1, 0));
     assertThat(takesUpTo(9)).isFalse();
     writer.notice(new Notice.Ties(NodeRanges.NONE, NodeRanges.NONE, NodeRanges.NONE, false));
     assertThat(takesUpTo(19)).isTrue();
@@ -87,7 +101,11 @@ class SalvageTest {
 
   private boolean takesUpTo(long watermark) {
     byte[] batch = writer.finish(watermark, 0, 1, false);
-    return salvage.takes(BatchHeader.read(batch), batch);
+    return salvage.judge(BatchHeader.read(batch), batch, RECOVERY) == Salvage.Verdict.TAKEN;
+  }
+
+  private static Salvage salvage(boolean resumes, NodeState... roster) {
+    return new Salvage(LINEAGE, List.of(roster), resumes, false);
   }
 
   private static NodeState joined(int id, long at) {

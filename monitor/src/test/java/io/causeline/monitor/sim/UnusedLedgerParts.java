@@ -140,6 +140,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> standInFor(List<Integer> ids, long from) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Void> takeBackNode(int id, String run, String name) {
     return CompletableFuture.completedFuture(null);
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.shipper.spool.PlanDate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.Application;
@@ -356,8 +357,19 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
               unrecordedSince(clock),
               spool.capacity(),
               this::store);
-      encoder.use(plan, hashOfPlan, off);
+      recordUnder(plan, encoder);
     }
+  }
+
+  private void recordUnder(CapturePlan latest, Encoder by) {
+    var date = new PlanDate(latest.version(), planAppliedAt);
+    if (segment.saved != null) {
+      segment.saved.notePlan(date);
+    }
+    if (folder != null) {
+      folder.notePlan(date);
+    }
+    by.use(latest, hashOfPlan, off);
   }
 
   /** When its monitors were recovered from older data; null if never, or before its welcome. */
@@ -503,7 +515,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     plan = newest;
     off = next.off();
     if (changed && encoder != null && closeBy == null) {
-      encoder.use(newest, hashOfPlan, off);
+      recordUnder(newest, encoder);
     }
   }
 

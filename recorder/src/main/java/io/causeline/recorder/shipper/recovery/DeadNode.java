@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
+import java.util.Objects;
+import io.causeline.recorder.shipper.spool.PlanDate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.causeline.recorder.Log;
@@ -47,6 +49,9 @@ public final class DeadNode implements Uplink.Source {
 
     boolean saidUnreachable;
 
+    /** Null until the files have been read for it. */
+    @Nullable PlanDate plan;
+
     Death(long foundAt) {
       this.foundAt = foundAt;
     }
@@ -92,6 +97,7 @@ public final class DeadNode implements Uplink.Source {
 
   /** Returns false once it has an {@link #outcome}. */
   public boolean work(long now) throws IOException {
+    death.plan = death.plan != null ? death.plan : remains.plan();
     uplink.work(now);
     if (uplink.finished()) {
       outcome = Outcome.ENDED;
@@ -191,7 +197,16 @@ public final class DeadNode implements Uplink.Source {
   @Override
   public int planVersion() {
     BatchHeader latest = batches == null ? null : batches.latest();
-    return latest == null ? 0 : latest.planVersion();
+    return Math.max(plan().version(), latest == null ? 0 : latest.planVersion());
+  }
+
+  @Override
+  public long planAppliedAt() {
+    return plan().appliedAt();
+  }
+
+  private PlanDate plan() {
+    return Objects.requireNonNullElse(death.plan, PlanDate.NONE);
   }
 
   @Override

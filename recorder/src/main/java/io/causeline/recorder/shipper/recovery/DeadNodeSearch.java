@@ -32,6 +32,8 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
   /** Between two attempts the files lie unlocked for long enough that every finder looks. */
   static final long RETRY_AFTER = 2 * SEARCH_EVERY;
 
+  private static final Duration SALVAGED_FOR = Duration.ofMinutes(10);
+
   private static final int AT_ONCE_MAX = 3;
   private static final int WARNINGS_MAX = 1000;
 
@@ -62,6 +64,10 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
   private final Dialer dialer;
   private final List<DeadNode> shipping = new ArrayList<>();
   private final Map<Found, Attempts> attempts = new HashMap<>();
+
+  /** The tokens of the nodes that the monitors have disowned since their recovery. */
+  private final Set<Long> turnedAway = new HashSet<>();
+
   private final Set<String> warnings = new HashSet<>();
   private List<String> members = List.of();
   private long wantedCluster;
@@ -143,6 +149,18 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
 
   @Override
   public boolean serves(Identity node) {
+    return isOfThisHistory(node) || mayBeSalvaged(node);
+  }
+
+  /** For a while, recovered monitors take what the nodes of the lost history have left. */
+  private boolean mayBeSalvaged(Identity node) {
+    long now = config.localNanos().getAsLong();
+    return history.recoveredAt != null
+        && now - history.recoveredAt.earliest(now) < SALVAGED_FOR.toNanos()
+        && !turnedAway.contains(node.token());
+  }
+
+  private boolean isOfThisHistory(Identity node) {
     return wantedCluster == ANY_CLUSTER
         ? !history.mayHaveLost(node.cluster())
         : wantedCluster == node.cluster();
@@ -203,7 +221,8 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
   private long conclude(DeadNode node, Attempts these) throws IOException {
     if (!node.members().isEmpty()) {
       members = node.members();
-      history.cluster = node.identity().cluster();
+      // After a recovery, a welcome may be for a node of the lost history.
+      history.cluster = history.recoveredAt == null ? node.identity().cluster() : history.cluster;
     }
     return switch (Objects.requireNonNull(node.outcome())) {
       case ENDED -> {
@@ -216,6 +235,9 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
       }
       case UNREACHABLE -> RETRY_AFTER;
       case DISOWNED -> {
+        if (mayBeSalvaged(node.identity())) {
+          turnedAway.add(node.identity().token());
+        }
         boolean isNews = these.last != DeadNode.Outcome.DISOWNED;
         these.disownedAt = isNews ? System.nanoTime() : these.disownedAt;
         if (wantedCluster == ANY_CLUSTER && isNews) {
@@ -224,7 +246,7 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
         if (node.identity().cluster() != history.cluster && isNews) {
           // Another cluster's monitors may still want them.
           yield LeftRing.KEPT.toNanos();
-        } else if (!knowsHistorySince(these.disownedAt) || !serves(node.identity())) {
+        } else if (!knowsHistorySince(these.disownedAt) || !isOfThisHistory(node.identity())) {
           yield RETRY_AFTER;
         }
         Log.warn(

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.ring.SegmentFile;
@@ -36,6 +37,13 @@ final class LeftRing extends LeftFile {
   /** Null if it is blank or damaged, or has a layout that this release does not know. */
   SavedNode.@Nullable Heading heading() throws IOException {
     return SavedNode.heading(firstBytes());
+  }
+
+  PlanDate plan() throws IOException {
+    SavedNode.Heading heading = heading();
+    return heading != null && heading.isOfThisProtocol()
+        ? SavedNode.plan(firstBytes())
+        : PlanDate.NONE;
   }
 
   private byte[] firstBytes() throws IOException {

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
@@ -30,7 +31,7 @@ public class LeftSpool extends LeftFile {
   }
 
   /** A batch with its clocks. */
-  private record Kept(long ahead, long aheadOfWall, byte[] batch) {}
+  private record Kept(long ahead, long aheadOfWall, PlanDate plan, byte[] batch) {}
 
   LeftSpool(Path path, FileChannel channel) {
     super(path, channel);
@@ -86,6 +87,18 @@ public class LeftSpool extends LeftFile {
     };
   }
 
+  /** The latest under which any of its batches may have been recorded. */
+  PlanDate plan(Identity node) throws IOException {
+    PlanDate latest = PlanDate.NONE;
+    if (!isOfAnotherProtocol()) {
+      DataInputStream in = afterLabel();
+      for (Kept kept = nextBatch(in, node); kept != null; kept = nextBatch(in, node)) {
+        latest = latest.orLater(kept.plan);
+      }
+    }
+    return latest;
+  }
+
   boolean isOfAnotherProtocol() throws IOException {
     byte[] next = afterLabel().readNBytes(Integer.BYTES);
     int mark = next.length == Integer.BYTES ? ByteBuffer.wrap(next).getInt() : 0;
@@ -135,7 +148,8 @@ public class LeftSpool extends LeftFile {
     ByteBuffer clocks = ByteBuffer.wrap(body);
     long ahead = clocks.getLong();
     long aheadOfWall = clocks.getLong();
-    return new Kept(ahead, aheadOfWall, Arrays.copyOfRange(body, clocks.position(), body.length));
+    PlanDate plan = PlanDate.read(clocks);
+    return new Kept(ahead, aheadOfWall, plan, Arrays.copyOfRange(body, clocks.position(), body.length));
   }
 
   private void warnOfDamage() {

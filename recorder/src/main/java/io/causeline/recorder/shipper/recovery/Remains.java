@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.ring.Identity;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +27,11 @@ record Remains(
   /** The one that is likelier to outlast a container; null if it has none. */
   @Nullable LeftFile lastingFile() {
     return spool != null ? spool : ring;
+  }
+
+  PlanDate plan() throws IOException {
+    PlanDate ofRing = ring == null ? PlanDate.NONE : ring.plan();
+    return spool == null ? ofRing : ofRing.orLater(spool.plan(node));
   }
 
   /** The spool goes first, since a ring can show by itself that no spool is needed. */

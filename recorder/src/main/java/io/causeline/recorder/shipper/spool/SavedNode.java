@@ -53,6 +53,8 @@ public final class SavedNode {
 
   private static final int WHOSE_AT = 3 * Long.BYTES;
 
+  private static final int PLAN_AT = HEADING_BYTES - PlanDate.BYTES;
+
   private static final int READINGS_BYTES_PER_RECORD = 8;
 
   /** There are two copies, so that one is whole while the other is being written. */
@@ -126,6 +128,16 @@ public final class SavedNode {
         new Label(node, Boot.ID, spool).write(new ByteWriter()).varint(ringRecords).toArray();
     bytes.put(WHOSE_AT, new ByteWriter().blob(whose).int64(Checksum.of(LAYOUT, whose)).toArray());
     SavedBatches.publish(bytes, FORMAT_AT, FORMAT);
+  }
+
+  /** Call it before anything is recorded under that plan. */
+  public void notePlan(PlanDate plan) {
+    plan.write(bytes.slice(PLAN_AT, PlanDate.BYTES));
+  }
+
+  /** Reads a file's first bytes. */
+  public static PlanDate plan(byte[] first) {
+    return PlanDate.read(ByteBuffer.wrap(first, PLAN_AT, PlanDate.BYTES));
   }
 
   /** Forgets any earlier assignment. */

@@ -1,5 +1,8 @@
 package io.causeline.recorder.shipper.spool;
 
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.causeline.recorder.shipper.clock.Hindsight;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.FinishedBatch;
@@ -34,6 +37,10 @@ public final class Spool implements Batches {
   private final Deque<Jump> jumps = new ArrayDeque<>();
   private final Deque<Hindsight> hindsights = new ArrayDeque<>();
   private final Deque<Told> standstills = new ArrayDeque<>();
+
+  /** The numbers of the batches that list all the node's peers. */
+  private final NavigableSet<Long> listsOfPeers = new TreeSet<>();
+
   private long oldest;
   private long next;
   private long end;
@@ -67,6 +74,7 @@ public final class Spool implements Batches {
     jumps.clear();
     hindsights.clear();
     standstills.clear();
+    listsOfPeers.clear();
     oldest = 0;
     next = 0;
   }
@@ -84,6 +92,12 @@ public final class Spool implements Batches {
     next++;
     watermark = header.watermark();
     oldest = batch.length <= capacity() ? oldest : next;
+    for (Notice notice : header.notices()) {
+      if (notice instanceof Notice.Ties) {
+        listsOfPeers.headSet(oldest).clear();
+        listsOfPeers.add(header.number());
+      }
+    }
     if (oldest < next) {
       starts[index(header.number())] = end;
       CircularCopy.put(bytes, end, batch);
@@ -131,6 +145,11 @@ public final class Spool implements Batches {
     standstills.removeIf(told -> told.batch() < oldest);
     // A spool that overflows may drop its oldest batch before it has left.
     standstills.addLast(new Told(batch < oldest ? next : batch, standstill));
+  }
+
+  /** The latest batch up to this one that lists the node's peers, or else this one. */
+  long listOfPeersUpTo(long batch) {
+    return Objects.requireNonNullElse(listsOfPeers.floor(batch), batch);
   }
 
   /** Whether one more batch of this length would push none out. */

@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * which the kernel lifts when it dies. It is a {@link LeftSpool} from then on.
  *
  * <pre>
- * each frame: | mark | length | checksum | label, or clocks and batch |
+ * each frame: | mark | length | checksum | label, or clocks, plan and batch |
  * </pre>
  *
  * <p>The clocks say in microseconds how far the node took cluster time to be ahead of its monotonic
@@ -48,7 +48,7 @@ public final class SpoolFile {
   /** Batches have this one, whose last byte is the protocol of the agent that recorded them. */
   public static final int BATCH_MARK = 0xc5_9d_e1_00 | AgentMessages.VERSION;
 
-  public static final int CLOCKS_BYTES = 2 * Long.BYTES;
+  public static final int BEFORE_BATCH = 2 * Long.BYTES + PlanDate.BYTES;
 
   public static final int FRAME_HEAD = 3 * Integer.BYTES;
 
@@ -65,6 +65,9 @@ public final class SpoolFile {
 
   /** Where the last whole frame ends. */
   private long end;
+
+  /** The number of the first batch in the file. */
+  private long first;
 
   /** The number after the last batch in the file; -1 if it has none. */
   private long next = -1;
@@ -143,18 +146,21 @@ public final class SpoolFile {
   }
 
   /** Brings the file up to date with every batch from this one on. It may be tried again. */
-  public void keep(Spool spool, long firstUnacked, MeasuredClock clock) throws IOException {
-    boolean startsOver = next < spool.oldest() || end > 2L * spool.capacity();
+  public void keep(Spool spool, long firstWanted, MeasuredClock clock, PlanDate plan) throws IOException {
+    long from = Math.max(spool.oldest(), firstWanted);
+    boolean startsOver = next < spool.oldest() || from < first || end > 2L * spool.capacity();
     if (startsOver) {
       end = labelEnd;
-      next = Math.max(spool.oldest(), firstUnacked);
+      first = from;
+      next = from;
     }
     long ahead = clock.aheadMicros();
     long aheadOfWall = clock.aheadOfWallMicros();
     for (; next < spool.next(); next++) {
       byte[] batch = spool.get(next);
-      ByteBuffer body = ByteBuffer.allocate(CLOCKS_BYTES + batch.length);
-      append(BATCH_MARK, ~token, body.putLong(ahead).putLong(aheadOfWall).put(batch).array());
+      ByteBuffer body = ByteBuffer.allocate(BEFORE_BATCH + batch.length);
+      plan.write(body.putLong(ahead).putLong(aheadOfWall));
+      append(BATCH_MARK, ~token, body.put(batch).array());
     }
     // Only now, so that a kill in between leaves the earlier copies of these batches.
     if (startsOver) {

@@ -22,6 +22,7 @@ public final class SpoolFolder {
   private @Nullable MeasuredClock clock;
   private @Nullable Label label;
   private @Nullable SpoolFile own;
+  private PlanDate plan = PlanDate.NONE;
 
   public SpoolFolder(Path folder) {
     this.folder = folder;
@@ -70,6 +71,10 @@ public final class SpoolFolder {
     }
   }
 
+  public void notePlan(PlanDate latest) {
+ plan = latest;
+ }
+
   public Place placeOf(Identity node) {
     return Place.of(folder, SpoolFile.nameOf(node));
   }
@@ -83,7 +88,8 @@ public final class SpoolFolder {
     try {
       if (label != null && clock != null && (!connected || spool.next() - 1 - acked > IN_FLIGHT)) {
         own = own == null ? SpoolFile.create(folder, label) : own;
-        own.keep(spool, acked + 1, clock);
+        // Monitors that are restored take a spool only from a batch that lists the node's peers.
+        own.keep(spool, connected ? acked + 1 : spool.listOfPeersUpTo(acked + 1), clock, plan);
       } else if (own != null) {
         own.empty();
       }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.PlanDate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -314,7 +315,7 @@ class DeadNodeSearchTest {
     replaced(jvm.memory);
     Files.delete(jvm.spool);
     SpoolFile file = SpoolFile.create(jvm.disk, label);
-    file.keep(jvm.batches, 0, jvm.clock);
+    file.keep(jvm.batches, 0, jvm.clock, PlanDate.NONE);
     file.close();
     return jvm;
   }
@@ -374,7 +375,7 @@ class DeadNodeSearchTest {
       List<String> whole = new ArrayList<>();
       for (int batch = FEW_BATCHES - 1; batch >= 0; batch--) {
         long start =
-            end - SpoolFile.FRAME_HEAD - SpoolFile.CLOCKS_BYTES - jvm.batches.get(batch).length;
+            end - SpoolFile.FRAME_HEAD - SpoolFile.BEFORE_BATCH - jvm.batches.get(batch).length;
         if (page < start / PAGE || page > (end - 1) / PAGE) {
           int first = batch * KilledJvm.STEPS_IN_A_BATCH;
           whole.addAll(0, jvm.stepped.subList(first, first + KilledJvm.STEPS_IN_A_BATCH));
