@@ -40,12 +40,24 @@ The ledger now lists such a node again under its own id, if its plan's version a
 | Two newer peers return a moment apart, and the first would stop at the second's id | For 10 s after the recovery, it connects again instead. That delays its new node only if a newer peer is missing |
 | A slice was linked for an earlier spool, and so does not say that this node's records are missing | A slice is sealed anew when the roster gains a node of its time. This was read from the code, and has no test |
 
-**What stays under the recovery's gap (noted-1-ended),** which keeps the promise:
-
-| Spool | Why |
-|---|---|
-| Recorded under rules that the backup lacks | It cannot be done. The agent has only a plan of what to capture, and the rules' text was on the lost disks |
-| From the first contact with a newer peer that does not return | A node could stand in for that peer, as a loss. Not built |
-| Of a JVM that has ended | Its files would have to keep the plan's date. Not built |
-
 **Tests.** `RestoreTest.whatANodeHasSpooledIsChecked`, `SalvageTest`, and the finds `noted-1-newer` and `noted-1-newer-load`.
+
+## A JVM that has ended, and a peer that does not return (noted-1-ended)
+
+**An ended JVM.** Each batch in a spool's file, and the ring's heading, now name the latest plan and its date. For 10 minutes after a recovery, a finder offers the files of another history before it tells of them as a loss.
+The monitors take them as they take a running JVM's, and end the node themselves if it ran past the recovery. A file begins at the last batch that lists the node's peers once no monitor is connected. Otherwise a short spool would have none, and nothing of it could be used.
+
+**A missing peer.** The ledger lists a stand-in under its id: gone as of the recovery, and lost since the first batch that names it. If the peer or its spool turns up later, it takes that place. So the wait of 10 s for peers is gone.
+
+| Not chosen | Why not |
+|---|---|
+| Mark the batches as those of a node with a peer that has no agent | It touches every node, could not be taken back, and a cause on a node that no roster lists passes for an old one |
+| A silent stand-in | Its gap would stay open until somebody ran `nodes gone` for a node that they had never seen |
+
+**Found on the way, from the code.** A slice that had all listed nodes counted as whole for good: in its owner's memory, the key owners' directories, their kept cells and the archives. A newer node that returned after the first late pass was
+then missing from it with no loss, which could give a false report. With ended JVMs that order is the usual one. Slices from before a recovery are now sealed anew when the roster gains a node, and are not archived while it can.
+The price is that no story reaches them once the log has dropped them. A stand-in has never said its ties, so its loss also touches nodes that never met it.
+
+**What cannot be done.** A spool that was recorded under rules which the backup lacks stays under the gap. The agent has only a plan of what to capture, and the rules' text was on the lost disks.
+
+**Tests.** `lab/finds/run noted-1-ended noted-1-ended-peer`, and `SalvageTest`.

@@ -46,7 +46,6 @@ Restarting all clauses at the upgrade would have blinded every long window for a
 
 **Cost.** In a loop on one core of a busy machine, guarding a key took 16 ns for 7 characters and 30 ns for a UUID. `Keys.code` of that UUID took 66 ns in the same loop. It is paid for each matched event, and not for keys of one whole number.
 
-**What is left (public-5d).** An entity is known by the code of its kind and id, in the archives' indexes too. Two crafted ids pass for incarnations of one entity, which could order their events.
-The mend is a secret in `Keys.code` itself, with a second look-up in volumes from before it. It belongs with a new format of the archive.
+**Actors' ids** had the same fault: see [public-5d](public-5d-entities-with-one-hash.md).
 
 **Tests.** `lab/finds/run public-5b public-5c`, `CraftedKeysTest`, `SecretCodesTest` and `TextsTest`.

@@ -1,0 +1,36 @@
+# public-5d: two entities whose ids were made to share a hash were one
+
+**Found by** the review of [public-5c's fix](public-5b-texts-with-one-hash.md), which guarded keys and left ids.
+
+**How it showed.** An entity sent an `Ack` and stopped. Another, with the crafted id, then sent a `Release`. It passed for the next incarnation, so the rule held and no gap said otherwise.
+
+## Every place where a public code stood for a text
+
+| Place | Harm | Now |
+|---|---|---|
+| An entity's identity | A false order, as above | A secret code of the id (`IdCodes`) |
+| A persistent actor's identity, which the agent makes | The same within one JVM | The actor keeps 128 bits of SHA-256, and records carry `first + secret * second` |
+| A sender's address in a cell, for `through` | A path through the wrong actor was allowed | The secret code |
+| The steps of `Cart(id)` | The other's steps closed the window: a false report | The public code still finds them, and their ids are compared |
+| Notes on one trigger, and a report's id | Two elements of one collection gave one report | The keys' secret, and the text itself in the id |
+| A story | It had the other value's events | Values are compared once their codes fit |
+| A name that is freed, and the writer that a recovery borrows | A false order | A secret of the JVM, or of the cluster for whole paths |
+| A journal's state or position | None: an order there needs the writer's random id or one identity as well, since another store can have the same position | Unchanged, so recoveries are joined across the upgrade |
+
+## Where the secret comes from
+
+| Way | Verdict |
+|---|---|
+| A strong hash with no secret | An identity has 54 bits, so a pair takes 2^27 tries |
+| A secret in `Keys.code`, and a second look-up in old volumes, as the earlier entry planned | Every comparison of two identities would need to know both schemes. There are about 50 |
+| The keys' secret, from the plan | It is 0 in an upgraded cluster, and every reader of old slices would need the plan of their time |
+| **Each role carries its cluster's id** | Chosen. A batch still says all that is needed to read it, and an old archive has no secret and keeps its postings |
+
+The engine already knew what to do when ids are hashed anew: a hand-off across that change is unknown. The upgrade and a restore are now such changes, and both lie under a gap anyway.
+A key owner takes the secret for `through` from the latest role that it has met. If that is the wrong one, no address fits, and a search decides.
+
+**Cost.** One polynomial for each entity in each batch, which the earlier entry measured at 16 to 30 ns, and one multiplication for each record of an unsharded persistent actor.
+
+**What is left.** Rows from before 0.8.0 do not hold their keys, so two runs whose keys share a code left the same checkpoint. Keys get their secret only once all clauses start afresh.
+
+**Tests.** `lab/finds/run public-5d`, and `CraftedKeysTest`.
