@@ -1,16 +1,16 @@
 package io.causeline.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import io.causeline.wire.CapturePlan;
-import io.causeline.report.StoryQuery;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.report.StoryQuery;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Keys;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that were made to share a code are still two values. */
 class CraftedKeysTest {
@@ -81,7 +81,8 @@ class CraftedKeysTest {
   @ValueSource(booleans = {false, true})
   void anEntityIsNoIncarnationOfTheOther(boolean crafted) throws RuleException {
     Scene scene =
-        running("when any sends Ship(order: o) must be preceded by any sends Pay(order: o) within 2s");
+        running(
+            "when any sends Ship(order: o) must be preceded by any sends Pay(order: o) within 2s");
     Scene.Entity first = scene.east.start("Cart", ONE, 0).wakes();
     first.sends(new Pay(1, 0));
     first.stops();
@@ -98,7 +99,8 @@ class CraftedKeysTest {
             "when Dock sends Ship(order: o) must be preceded by Bank sends Pay(order: o)"
                 + " through Cart(o) within 2s");
     Scene.Sent pay = scene.east.start("Bank", 1).wakes().sends(new Pay(ONE, 0));
-    Scene.Sent passed = scene.east.start("Cart", crafted ? OTHER : ONE, 0).receives(pay).sends("on");
+    Scene.Sent passed =
+        scene.east.start("Cart", crafted ? OTHER : ONE, 0).receives(pay).sends("on");
     scene.east.start("Dock", 1).receives(passed).sends(new Ship(ONE, 0));
 
     assertThat(reportsAfter(scene)).isEqualTo(crafted ? 1 : 0);
@@ -120,7 +122,8 @@ class CraftedKeysTest {
   @Test
   void twoSuchElementsOfOneMessageAreTwoViolations() throws RuleException {
     Scene scene =
-        running("when any sends Ship(order[]: o) must be preceded by any sends Pay(order: o) within 2s");
+        running(
+            "when any sends Ship(order[]: o) must be preceded by any sends Pay(order: o) within 2s");
     scene.east.start("Dock", 1).wakes().sends(new Ship(List.of(ONE, OTHER), 0));
 
     assertThat(reportsAfter(scene)).isEqualTo(2);
@@ -128,7 +131,9 @@ class CraftedKeysTest {
 
   @Test
   void theStoryOfOneHasNothingOfTheOther() throws RuleException {
-    Scene scene = running("when any sends Pay(order: o) must be preceded by any sends Ship(order: o) within 2s");
+    Scene scene =
+        running(
+            "when any sends Pay(order: o) must be preceded by any sends Ship(order: o) within 2s");
     scene.east.start("Dock", 1).wakes().sends(new Ship(ONE, 0));
     scene.east.start("Cart", ONE, 0).wakes().sends(new Ship(0, 0));
     scene.pass(ofSeconds(12));
@@ -138,7 +143,14 @@ class CraftedKeysTest {
   }
 
   private static int eventsInStory(Scene scene, String key) {
-    return scene.engine.story(StoryQuery.ofKey(key, "5m"), CapturePlan.EMPTY, all -> new SceneSources(scene, all, size -> {}, 0)).events().size();
+    return scene
+        .engine
+        .story(
+            StoryQuery.ofKey(key, "5m"),
+            CapturePlan.EMPTY,
+            all -> new SceneSources(scene, all, size -> {}, 0))
+        .events()
+        .size();
   }
 
   private static long hashOf(long order) {

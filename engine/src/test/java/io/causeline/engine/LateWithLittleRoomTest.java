@@ -126,7 +126,8 @@ class LateWithLittleRoomTest {
   private Scene sceneWithOpenMatches() throws RuleException {
     config.stateMemory =
         longs -> wordsTaken.addAndGet(longs) > wordsMax ? null : LongBuffer.allocate(longs);
-    Scene scene = new Scene(config, RULES);
+    // How well rows pack depends on the dock's identity, and the sizes above suit this one.
+    Scene scene = Scene.withNoSecret(config, RULES);
     open(scene, OPEN);
     return scene;
   }

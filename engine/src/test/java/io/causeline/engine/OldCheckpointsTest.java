@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.io.IOException;
@@ -30,7 +31,8 @@ class OldCheckpointsTest {
       }
       """;
 
-  private final Scene scene = new Scene(PAID + CONFIRMED + OTHERS);
+  private final Scene scene =
+      Scene.withNoSecret(new EngineConfig(256 << 20), PAID + CONFIRMED + OTHERS);
   private final Entity dock = scene.east.start("Dock", 1);
 
   /** What each release saw before it wrote a whole checkpoint, and then its changes. */

@@ -88,6 +88,8 @@ final class Scene {
   private long now = START;
   private final Queue<InTransit> inTransit = new ArrayDeque<>();
 
+  private final long cluster;
+
   private record InTransit(long arrivesAt, Runnable delivery) {}
 
   /** A message on its way, with its stamp. */
@@ -102,6 +104,16 @@ final class Scene {
   }
 
   Scene(EngineConfig config, String rules) throws RuleException {
+    this(config, rules, 1);
+  }
+
+  /** Its actors have the identities that they had before 0.8.0. */
+  static Scene withNoSecret(EngineConfig config, String rules) throws RuleException {
+    return new Scene(config, rules, 0);
+  }
+
+  private Scene(EngineConfig config, String rules, long cluster) throws RuleException {
+    this.cluster = cluster;
     engine = new Engine(config, MONITORS);
     apply(rules, START - 1);
     east = new Node(1, "east");
@@ -375,7 +387,7 @@ final class Scene {
     boolean paused;
 
     private Node(int id, String name) {
-      agent = new MemoryNode(id, plan, 1 << 16, () -> now * 1_000, unsent::add);
+      agent = new MemoryNode(cluster, id, plan, 1 << 16, () -> now * 1_000, unsent::add);
       agent.recorder().watchesPeers();
       state = new NodeState(id, name, now, Status.LIVE, 0);
     }

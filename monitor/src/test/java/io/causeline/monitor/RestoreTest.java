@@ -188,7 +188,8 @@ class RestoreTest extends WithMonitors {
   void soIsItBesideANewerPeerThatHasEndedAndSoIsThatOnesSpoolOnceItIsFound() throws IOException {
     ApiClient client = start(1);
     String banned = "rule banned { never any sends Banned(id: s) }";
-    client.applyRules("test.rules", RULES.replace("1h", "1s").replace("receives", "sends") + banned);
+    client.applyRules(
+        "test.rules", RULES.replace("1h", "1s").replace("receives", "sends") + banned);
     monitors.get(0).close();
     copy(ledgerOf(0), folder.resolve("backup"));
     monitors.set(0, Monitor.start(config(0)));

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.IdCodes;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.fields.AppliedPlan;
@@ -13,6 +12,7 @@ import io.causeline.recorder.launch.ShipperKeeper;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;

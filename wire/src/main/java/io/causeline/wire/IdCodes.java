@@ -16,8 +16,8 @@ public final class IdCodes {
   }
 
   public boolean haveSecret() {
- return codes != null;
- }
+    return codes != null;
+  }
 
   /** For a value in its normal form. A text that is not has the same code each time. */
   public long of(@Nullable Object id) {

@@ -16,8 +16,8 @@ import java.util.List;
  *     all that it may turn out to be, and each record gets a {@link RecordKind#CONFIRMED} later
  * @param followsNoRead for a thread: no crossing was read on this strand so far, nor on the
  *     threads' strands that set it up. False where the agent cannot say so
- * @param idSecret what its cluster's {@link IdCodes} are made with; 0 for a thread, and in a run or
- *     an archive that has none
+ * @param idSecret what its cluster's {@link IdCodes} are made with; 0 in a scripted run or an
+ *     archive that has none
  */
 public record Role(
     String kind,
@@ -48,7 +48,8 @@ public record Role(
       long idScheme,
       boolean idComparable,
       int home) {
-    this(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false, 0);
+    this(
+        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false, 0);
   }
 
   /** For actors that have no home. */
@@ -120,7 +121,17 @@ public record Role(
 
   public Role withIdSecret(long secret) {
     return new Role(
-        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, followsNoRead, secret);
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        home,
+        provisional,
+        followsNoRead,
+        secret);
   }
 
   /** Equal for roles under which one entity or persistent actor has one identity. */
@@ -212,13 +223,13 @@ public record Role(
             | (home != 0 ? HAS_HOME : 0)
             | (provisional ? PROVISIONAL : 0)
             | (followsNoRead ? FOLLOWS_NO_READ : 0)
- | (idSecret != 0 ? HAS_ID_SECRET : 0));
+            | (idSecret != 0 ? HAS_ID_SECRET : 0));
     if (home != 0) {
       out.varint(home);
     }
     if (idSecret != 0) {
- out.int64(idSecret);
-}
+      out.int64(idSecret);
+    }
   }
 
   public static Role read(ByteReader in) {
@@ -244,6 +255,6 @@ public record Role(
         home,
         (flags & PROVISIONAL) != 0,
         (flags & FOLLOWS_NO_READ) != 0,
- (flags & HAS_ID_SECRET) != 0 ? in.int64() : 0);
+        (flags & HAS_ID_SECRET) != 0 ? in.int64() : 0);
   }
 }

@@ -68,7 +68,9 @@ public final class Texts {
       kept.appendCodePoint(isHalf(point) ? REPLACEMENT : point);
     }
     kept.append('…').append(Long.toHexString(Keys.codeOfLetters(text, text.length(), 1)));
-    return kept.append('/').append(HexFormat.of().formatHex(sha256(text), 0, DIGEST_BYTES)).toString();
+    return kept.append('/')
+        .append(HexFormat.of().formatHex(sha256(text), 0, DIGEST_BYTES))
+        .toString();
   }
 
   /** It is of the UTF-16 units, since UTF-8 would make all halves of pairs one sign. */

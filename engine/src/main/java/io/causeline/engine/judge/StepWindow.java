@@ -218,7 +218,8 @@ final class StepWindow {
     if (doubt == null) {
       Vertex trigger = count.steps > 0 ? null : key.vertex(trial.cell);
       int wanted = trial.check.clause.withinSteps() + 1 - count.steps;
-      Steps.Found found = Steps.firstAfter(key.graph(), trial.stepper(), trigger, from, until, wanted);
+      Steps.Found found =
+          Steps.firstAfter(key.graph(), trial.stepper(), trigger, from, until, wanted);
       List<Vertex> steps = found.steps();
       Vertex last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
       long through = last != null && steps.size() == wanted ? last.clock : until;
@@ -267,7 +268,8 @@ final class StepWindow {
   }
 
   private void noteUndecided(Trial trial, long step, long clock) {
-    row.notes.put(trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.stepperCode()), step);
+    row.notes.put(
+        trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.stepperCode()), step);
     row.notes.put(
         trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP_AT, trial.stepperCode()), clock);
   }

@@ -1,7 +1,7 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.order.Steps;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.Steps;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
@@ -80,9 +80,13 @@ final class Trial {
     return new Steps.Stepper(check.steppedKind(), id);
   }
 
-  /** Stands for that actor in a note's code. */
+  /**
+   * Stands for that actor in a note's code. Whole numbers never share a code, and need no secret.
+   */
   long stepperCode() {
-    return RecordType.address(check.steppedKind(), check.noteCodes.of(stepper().id()));
+    Object id = stepper().id();
+    long code = id instanceof Long ? Keys.code(id) : check.noteCodes.of(id);
+    return RecordType.address(check.steppedKind(), code);
   }
 
   /** The code of a note that belongs to this trigger and clause. It is the same on any monitor. */

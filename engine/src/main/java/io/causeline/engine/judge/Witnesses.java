@@ -261,7 +261,9 @@ final class Witnesses {
   }
 
   private boolean admits(long record, long actor, int a, int b, Through through) {
-    return isOwn(record, actor, a) || isOwn(record, actor, b) || through.namesEntity(actor, key.types.idCodes());
+    return isOwn(record, actor, a)
+        || isOwn(record, actor, b)
+        || through.namesEntity(actor, key.types.idCodes());
   }
 
   /** An actor of another cluster, or with another journal, can have the same identity. */

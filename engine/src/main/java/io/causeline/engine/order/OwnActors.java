@@ -106,7 +106,9 @@ record OwnActors(Map<Home, Answer> refused) {
       return same ? Answer.YES : Answer.UNKNOWN;
     }
     boolean comparable =
-        one.idComparable() && other.idComparable() && one.identityScheme() == other.identityScheme();
+        one.idComparable()
+            && other.idComparable()
+            && one.identityScheme() == other.identityScheme();
     boolean entities = one.nature() == Role.Nature.ENTITY && other.nature() == Role.Nature.ENTITY;
     return !comparable && entities && one.kind().equals(other.kind()) ? Answer.UNKNOWN : Answer.NO;
   }

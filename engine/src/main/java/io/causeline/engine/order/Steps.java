@@ -1,8 +1,8 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;

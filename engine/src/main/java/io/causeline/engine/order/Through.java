@@ -1,6 +1,5 @@
 package io.causeline.engine.order;
 
-import io.causeline.wire.IdCodes;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
@@ -8,6 +7,7 @@ import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.ThroughNames;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.ActorPattern;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
 import io.causeline.wire.Values;

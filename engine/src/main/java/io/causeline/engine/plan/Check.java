@@ -1,6 +1,5 @@
 package io.causeline.engine.plan;
 
-import io.causeline.wire.IdCodes;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
 import io.causeline.report.InstalledClause;
@@ -9,6 +8,7 @@ import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Rule;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
 import java.util.HashSet;
 import java.util.List;
@@ -100,8 +100,8 @@ public final class Check {
       Slot target,
       @Nullable Slot unless,
       @Nullable Slot historyFrom,
- IdCodes noteCodes) {
- this.noteCodes = noteCodes;
+      IdCodes noteCodes) {
+    this.noteCodes = noteCodes;
     this.index = index;
     this.installed = installed;
     this.clause = clause;

@@ -1,6 +1,5 @@
 package io.causeline.engine.plan;
 
-import io.causeline.wire.IdCodes;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.report.InstalledClause;
@@ -9,6 +8,7 @@ import io.causeline.rules.History;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.SecretCodes;
 import io.causeline.wire.Shape;
@@ -163,7 +163,16 @@ public final class Plan {
               ? null
               : slot(prefix + "unless", Slot.Part.UNLESS, clause.unless(), filing, lookBack);
       var check =
-          new Check(index, installed, state, clause, when, target, unless, history(rule, filing), new IdCodes(edition.keySecret()));
+          new Check(
+              index,
+              installed,
+              state,
+              clause,
+              when,
+              target,
+              unless,
+              history(rule, filing),
+              new IdCodes(edition.keySecret()));
       if (index == byIndex.size()) {
         byIndex.add(check);
       }

@@ -1,8 +1,8 @@
 package io.causeline.engine.plan;
 
-import io.causeline.wire.IdCodes;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;

@@ -1,7 +1,7 @@
 package io.causeline.engine.plan;
 
-import io.causeline.wire.IdCodes;
 import io.causeline.wire.Definitions;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;

@@ -7,7 +7,6 @@ import io.causeline.report.StoryQuery;
 import io.causeline.rules.Spelling;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Elements;
-import io.causeline.wire.Keys;
 import io.causeline.wire.TraceFields;
 import java.util.ArrayList;
 import java.util.Collection;

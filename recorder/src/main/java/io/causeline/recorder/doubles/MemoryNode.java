@@ -36,13 +36,24 @@ public final class MemoryNode {
   /** Uses the given clock, which must be positive and never fall, as cluster time. */
   public MemoryNode(
       int node, CapturePlan plan, int ringRecords, LongSupplier nanos, Consumer<byte[]> batches) {
+    this(1, node, plan, ringRecords, nanos, batches);
+  }
+
+  /** In the cluster 0, ids have no secret, as under the agents before 0.8.0. */
+  public MemoryNode(
+      long cluster,
+      int node,
+      CapturePlan plan,
+      int ringRecords,
+      LongSupplier nanos,
+      Consumer<byte[]> batches) {
     clock = new MeasuredClock(nanos, 0);
     setClock();
     RecordWriter recordWriter = new RecordWriter();
     recordWriter.methods = AllowedMethods.parse("*");
     Segment segment = Segment.onHeap(ringRecords);
     application = new Application(recordWriter, segment, nanos);
-    Identity identity = new Identity("", 0, 1, node, 0);
+    Identity identity = new Identity("", 0, cluster, node, 0);
     encoder = new Encoder(segment, application, identity, 0, clock, 0, 1 << 30, batches);
     encoder.use(plan, hash, false);
     recorder =

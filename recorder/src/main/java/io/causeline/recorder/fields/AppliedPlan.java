@@ -287,7 +287,9 @@ public final class AppliedPlan {
   private Role threadRole(List<String> giversKinds, boolean followsNoRead) {
     boolean own = giversKinds.isEmpty();
     int version = own ? Role.THREAD.planVersion() : plan.version();
-    Role role = new Role("", giversKinds, "", Role.Nature.THREAD, version, idScheme, own);
+    Role role =
+        new Role("", giversKinds, "", Role.Nature.THREAD, version, idScheme, own)
+            .withIdSecret(idSecret);
     return followsNoRead ? role.beforeAnyRead() : role;
   }
 
@@ -318,7 +320,15 @@ public final class AppliedPlan {
         noRules && key.nature() != Role.Nature.OPAQUE && key.nature() != Role.Nature.RELAY;
     Role.Nature nature = nameless ? Role.Nature.PLAIN : key.nature();
     return new Role(
-        ownKind, List.copyOf(kinds), className, nature, plan.version(), idScheme, true, key.home()).withIdSecret(idSecret);
+            ownKind,
+            List.copyOf(kinds),
+            className,
+            nature,
+            plan.version(),
+            idScheme,
+            true,
+            key.home())
+        .withIdSecret(idSecret);
   }
 
   Shape shapeOf(BuiltIn builtIn) {

@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.recorder.shipper.spool.PlanDate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.Application;
@@ -23,6 +22,7 @@ import io.causeline.recorder.shipper.recovery.RingFolders;
 import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Moment;
 import io.causeline.recorder.shipper.spool.Place;
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.recorder.shipper.spool.SpoolFolder;
 import io.causeline.recorder.shipper.spool.UnheardNote;

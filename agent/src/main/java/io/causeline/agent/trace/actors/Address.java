@@ -1,9 +1,9 @@
 package io.causeline.agent.trace.actors;
 
-import java.util.concurrent.ThreadLocalRandom;
-import io.causeline.wire.IdCodes;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Where an actor of this JVM lives, or once lived.

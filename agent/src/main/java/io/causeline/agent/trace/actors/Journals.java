@@ -1,7 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.wire.Texts;
-import java.nio.ByteBuffer;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
@@ -16,7 +14,9 @@ import io.causeline.recorder.Recorder;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Texts;
 import io.causeline.wire.WriteOutcome;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

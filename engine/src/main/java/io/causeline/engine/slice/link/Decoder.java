@@ -1,12 +1,12 @@
 package io.causeline.engine.slice.link;
 
-import io.causeline.wire.IdCodes;
 import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchReader;
+import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -156,7 +156,9 @@ public final class Decoder {
     return switch (role.role.nature()) {
       case ENTITY ->
           Identities.of(
-              hasId ? RecordType.address(role.kindCode, role.idCodes.of(reader.values(), idPlace)) : Keys.code(reader.record(at)),
+              hasId
+                  ? RecordType.address(role.kindCode, role.idCodes.of(reader.values(), idPlace))
+                  : Keys.code(reader.record(at)),
               role.role.home());
       case PERSISTENT -> Identities.of(Keys.code(reader.identity(actor)), role.role.home());
       case THREAD -> Keys.code(reader.record(at));

@@ -1,6 +1,5 @@
 package io.causeline.engine.slice.stored;
 
-import io.causeline.wire.Elements;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
@@ -20,6 +19,7 @@ import io.causeline.engine.slice.link.Records;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
@@ -169,11 +169,15 @@ final class ValueScan {
   private boolean matches(int position) {
     RecordType type = records.type(position);
     for (int field = 0; field < type.fields().size(); field++) {
-      if (records.fieldIsOrHas(position, field, code) && scan.counts(type, field + 1) && Elements.isOrHasValue(records.field(position, field), scan.value())) {
+      if (records.fieldIsOrHas(position, field, code)
+          && scan.counts(type, field + 1)
+          && Elements.isOrHasValue(records.field(position, field), scan.value())) {
         return true;
       }
     }
-    return records.idCode(position) == code && scan.counts(type, 0) && Keys.areAlike(records.actorId(position), scan.value());
+    return records.idCode(position) == code
+        && scan.counts(type, 0)
+        && Keys.areAlike(records.actorId(position), scan.value());
   }
 
   /** One more than a page holds shows that there is another page. */

@@ -1,7 +1,5 @@
 package io.causeline.recorder.shipper.recovery;
 
-import java.util.Objects;
-import io.causeline.recorder.shipper.spool.PlanDate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.causeline.recorder.Log;
@@ -11,11 +9,13 @@ import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.link.Dialer;
 import io.causeline.recorder.shipper.link.Uplink;
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.shipper.spool.Boot;
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.SavedNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;

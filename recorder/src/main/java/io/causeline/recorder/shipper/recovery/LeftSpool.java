@@ -1,12 +1,12 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Checksum;
 import io.causeline.recorder.shipper.spool.Label;
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.SpoolFile;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.FinishedBatch;
@@ -149,7 +149,8 @@ public class LeftSpool extends LeftFile {
     long ahead = clocks.getLong();
     long aheadOfWall = clocks.getLong();
     PlanDate plan = PlanDate.read(clocks);
-    return new Kept(ahead, aheadOfWall, plan, Arrays.copyOfRange(body, clocks.position(), body.length));
+    return new Kept(
+        ahead, aheadOfWall, plan, Arrays.copyOfRange(body, clocks.position(), body.length));
   }
 
   private void warnOfDamage() {

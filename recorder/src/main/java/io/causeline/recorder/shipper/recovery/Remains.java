@@ -1,7 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.ring.Identity;
+import io.causeline.recorder.shipper.spool.PlanDate;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,5 @@
 package io.causeline.recorder.shipper.spool;
 
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import io.causeline.recorder.shipper.clock.Hindsight;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.FinishedBatch;
@@ -10,6 +7,9 @@ import io.causeline.wire.Notice;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 
 /**
  * A node's latest batches, kept off the heap to be sent again. When it is full it drops its oldest

@@ -146,7 +146,8 @@ public final class SpoolFile {
   }
 
   /** Brings the file up to date with every batch from this one on. It may be tried again. */
-  public void keep(Spool spool, long firstWanted, MeasuredClock clock, PlanDate plan) throws IOException {
+  public void keep(Spool spool, long firstWanted, MeasuredClock clock, PlanDate plan)
+      throws IOException {
     long from = Math.max(spool.oldest(), firstWanted);
     boolean startsOver = next < spool.oldest() || from < first || end > 2L * spool.capacity();
     if (startsOver) {

@@ -72,8 +72,8 @@ public final class SpoolFolder {
   }
 
   public void notePlan(PlanDate latest) {
- plan = latest;
- }
+    plan = latest;
+  }
 
   public Place placeOf(Identity node) {
     return Place.of(folder, SpoolFile.nameOf(node));

@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.PlanDate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Checksum;
 import io.causeline.recorder.shipper.spool.Label;
 import io.causeline.recorder.shipper.spool.Moment;
+import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.SpoolFile;
 import io.causeline.recorder.shipper.spool.SpoolFolder;
 import io.causeline.recorder.shipper.spool.UnheardNote;
