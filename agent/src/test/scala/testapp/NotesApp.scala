@@ -12,7 +12,7 @@ import org.apache.pekko.persistence.typed.{EventAdapter, EventSeq, PersistenceId
 import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
 import org.apache.pekko.persistence.typed.state.{scaladsl => state}
 
-/** Persists, leaves messages unhandled, sends from two lines and fails. */
+/** Persists, leaves messages unhandled, sends and fails. */
 object NotesApp {
   sealed trait Command
   final case class Money(cents: Long)
@@ -86,7 +86,6 @@ final class Book extends AbstractPersistentActor {
 object Till {
   def apply(sink: ActorRef[Receipt]): Behavior[Command] = Behaviors.receiveMessagePartial { case _: Order =>
     sink ! Receipt(here())
-    for (_ <- 1 to 40) sink ! Receipt(here())
     done.release()
     Behaviors.same
   }

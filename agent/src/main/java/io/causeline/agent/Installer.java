@@ -1,7 +1,8 @@
 package io.causeline.agent;
 
+import io.causeline.agent.weave.SendingCalls;
 import io.causeline.agent.hooks.AllHooks;
-import io.causeline.agent.trace.CallSites;
+import io.causeline.agent.trace.FailureSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Sends;
 import io.causeline.agent.trace.actors.OpenWrites;
@@ -56,12 +57,13 @@ public final class Installer {
       Call.stampWith(CallStamps.of(options));
     }
     Node.recorder().watchesPeers();
-    Node.recorder().locateWith(new CallSites());
+    Node.recorder().locateWith(new FailureSites());
     Node.recorder().findSendsWith(new Sends());
     Node.recorder().findClassesAmong(instrumentation::getAllLoadedClasses);
     installed = true;
     try {
       new Weaver(AllHooks.list()).install(instrumentation);
+      SendingCalls.install(instrumentation);
     } catch (Throwable failure) {
       Node.unhooked("the hooks could not be installed: " + failure);
     }

@@ -70,22 +70,6 @@ class NotesIT {
   }
 
   @Test
-  void aSendHasItsOwnLineOrSaysThatItDoesNot() {
-    List<Entry> sends =
-        records.of(RecordKind.SEND).stream()
-            .filter(send -> send.message().equals("Receipt"))
-            .toList();
-    List<String> lines = sends.stream().map(NotesIT::idOf).distinct().toList();
-
-    assertThat(lines).hasSize(2);
-    assertThat(sends.subList(0, 32))
-        .allSatisfy(
-            send ->
-                assertThat(source(send)).isEqualTo(new Shape.Source(List.of(idOf(send)), true)));
-    assertThat(source(sends.get(40))).isEqualTo(new Shape.Source(lines, false));
-  }
-
-  @Test
   void aFailureHasItsClassAndTheApplicationsLine() {
     assertThat(records.of(RecordKind.FAIL))
         .singleElement()

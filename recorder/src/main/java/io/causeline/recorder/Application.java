@@ -1,5 +1,8 @@
 package io.causeline.recorder;
 
+import java.util.Set;
+import java.util.List;
+import io.causeline.wire.ForkedSend;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.causeline.recorder.fields.AppliedPlan;
@@ -87,6 +90,11 @@ public final class Application implements RecordingOrder.Follower {
       recordWriter.register(null);
     }
     firstOutcome.countDown();
+  }
+
+  @Override
+  public void forksAre(List<ForkedSend> sends) {
+    recordWriter.forks = Set.copyOf(sends);
   }
 
   /** Takes every later assignment as switched off. */

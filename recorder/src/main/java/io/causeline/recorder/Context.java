@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What one thread is doing. Belongs to that thread, and serves any number of recorders. */
 public final class Context {
+  /**
+   * The line of the next send or write, as {@link Sites} numbers it. The recorder takes only a
+   * positive number.
+   */
+  public int site;
+
   private Activity[] stack = {new Activity(), new Activity()};
   private int depth;
   private long stampId;
@@ -83,6 +89,12 @@ public final class Context {
 
   public Activity current() {
     return stack[depth];
+  }
+
+  int takeSite() {
+    int taken = Math.max(Sites.NONE, site);
+    site -= taken;
+    return taken;
   }
 
   void leaveStamp(long id, long bits) {

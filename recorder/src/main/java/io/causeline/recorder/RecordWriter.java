@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import java.util.Set;
+import io.causeline.wire.ForkedSend;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
@@ -59,6 +61,8 @@ public final class RecordWriter {
   public @Nullable SendFinder sendFinder;
   public AllowedMethods methods = AllowedMethods.ONLY_HARMLESS;
   public LoadedClasses loadedClasses = new LoadedClasses(() -> new Class<?>[0], foundNames::add);
+
+  public volatile Set<ForkedSend> forks = Set.of();
 
   /** Null while the node is not registered, is switched off, or has closed. */
   private volatile @Nullable Recording recording;
@@ -187,8 +191,8 @@ public final class RecordWriter {
         kind == RecordKind.STEP && message != null
             ? role.receive(Snapshot.messageOf(message))
             : readingOfNoStep(role, kind, message, cause);
-    if (kind == RecordKind.FAIL) {
-      reading = located(node, reading, (Throwable) message);
+    if (kind == RecordKind.FAIL && locator != null && message instanceof Throwable failure) {
+      reading = reading.at(locator.ofFailure(failure));
     }
     int index = Stamp.index(bits);
     activity.dateOfCause =
@@ -263,21 +267,24 @@ public final class RecordWriter {
         || (!root && !reading.watched() && activity.sends == Stamp.INDEX_MAX)) {
       resume(context, activity);
     }
+    int site = message instanceof BuiltIn ? Sites.NONE : context.takeSite();
     if (root || reading.watched()) {
       RecordKind kind = root ? RecordKind.ROOT : RecordKind.SEND;
-      Reading located = reading.watched() ? located(node, reading, null) : reading;
-      write(node, context, activity, actor, kind, located, message, activity.head, Stamp.OWN);
+      write(node, context, activity, actor, kind, reading.at(site), message, activity.head, Stamp.OWN);
     } else {
+      Reading line = asideBefore(node, reading, site);
+      if (line != null) {
+        write(node, context, activity, actor, RecordKind.ASIDE, line, null, activity.head, Stamp.OWN);
+      }
       activity.sends++;
     }
     leaveStamp(context, activity);
   }
 
-  @DontInline
-  Reading located(Registration node, Reading reading, @Nullable Throwable failure) {
-    return locator == null
-        ? reading
-        : reading.sources().reading(locator, failure, node.clock().notEarlierThan());
+  /** The aside that gives a send with no record its line, if it is to have one. */
+  @ForceInline
+  @Nullable Reading asideBefore(Registration node, Reading send, int site) {
+    return site == Sites.NONE ? null : send.sources().asideAt(site, node.clock().notEarlierThan(), forks);
   }
 
   /** Whether a rule names this event. */
@@ -323,13 +330,13 @@ public final class RecordWriter {
   }
 
   /** Records what is persisted or left unhandled, as a send that nobody receives. */
-  long note(Context context, Activity activity, ActorState actor, EventKind event, Object message) {
+  long note(Context context, Activity activity, ActorState actor, EventKind event, Object message, int site) {
     Recording current = recordingOrMiss();
     if (current == null) {
       return Stamp.UNKNOWN;
     }
     Reading reading = current.appliedPlan().readerOf(actor).note(event, message);
-    writeWithin(current, context, activity, RecordKind.SEND, reading, message);
+    writeWithin(current, context, activity, RecordKind.SEND, reading.at(site), message);
     return activity.latest;
   }
 

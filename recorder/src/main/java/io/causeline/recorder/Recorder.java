@@ -255,12 +255,17 @@ public final class Recorder implements AutoCloseable {
    * the record, or else {@link Stamp#NONE}.
    */
   public long note(Context context, EventKind event, Object message) {
+    return note(context, event, message, Sites.NONE);
+  }
+
+  /** The same with the line that has asked for it. */
+  public long note(Context context, EventKind event, Object message, int site) {
     ActorState actor = context.actor();
     if (actor == null || !recordWriter.watches(actor, event, message)) {
       return Stamp.NONE;
     }
     Activity activity = entered(context);
-    return recordWriter.note(context, activity, actor, event, message);
+    return recordWriter.note(context, activity, actor, event, message, site);
   }
 
   /** Makes a {@code persists} that was just noted the cause of what the running actor does next. */

@@ -167,10 +167,11 @@ public abstract class ShortStep {
    * As {@link Recorder#send}, in a step that is not tentative.
    *
    * @param way what {@link #wayToSend} gave
+   * @param site what {@link Context#site} would give
    */
   @ForceInline
   @SuppressWarnings("ReferenceEquality") // Each plan comes with a new registration.
-  protected final boolean send(Recorder recorder, ActorState actor, Object message, Object way) {
+  protected final boolean send(Recorder recorder, ActorState actor, Object message, Object way, int site) {
     Reading reading = (Reading) way;
     RecordWriter recordWriter = recorder.recordWriter;
     Recording current = recordWriter.recording();
@@ -179,9 +180,13 @@ public abstract class ShortStep {
         || reading.role.appliedPlan != current.appliedPlan()) {
       return false;
     } else if (reading.watched()) {
-      Reading located = recordWriter.located(current.registration(), reading, null);
-      return write(recordWriter, SEND_FLAGS, actor, located, message, head, Stamp.OWN);
+      return write(recordWriter, SEND_FLAGS, actor, reading.at(site), message, head, Stamp.OWN);
     } else if (sends == Stamp.INDEX_MAX) {
+      return false;
+    }
+    Reading line = recordWriter.asideBefore(current.registration(), reading, site);
+    if (line != null && !write(recordWriter, ASIDE_FLAGS, actor, line, message, head, Stamp.OWN)) {
+      reading.sources().refund(site);
       return false;
     }
     sends++;

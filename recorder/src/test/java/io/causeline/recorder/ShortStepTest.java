@@ -142,8 +142,10 @@ class ShortStepTest {
       for (int sends = floods ? Stamp.INDEX_MAX + 9 : random.nextInt(4); sends > 0; sends--) {
         Object message = floods ? "plain" : message();
         Object way = staysShort() ? wayToSend(actor, message) : null;
-        if (way == null || !send(recorder, actor, message, way)) {
+        int site = random.nextBoolean() ? Sites.NONE : Sites.of("Shop.java", 1 + random.nextInt(3));
+        if (way == null || !send(recorder, actor, message, way, site)) {
           leaveShortPath(actor);
+          context.site = site;
           recorder.send(context, message);
         }
         stampId = isShort ? sentId() : context.stampId();

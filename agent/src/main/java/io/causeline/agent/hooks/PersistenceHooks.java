@@ -1,5 +1,8 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.recorder.Sites;
+import io.causeline.agent.trace.CallSites.Sited;
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
@@ -191,7 +194,7 @@ public final class PersistenceHooks {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
         activation.returnTo(callback, BuiltIn.PERSISTED);
-        HandlerEvents.callingBack();
+        HandlerEvents.callingBack(((Sited) callback).causelineSite());
       }
     }
   }
@@ -207,22 +210,42 @@ public final class PersistenceHooks {
     }
   }
 
+  /** What writes or replies later keeps the line that has asked for it. */
+  @Hook(
+      in = {CALLBACK, ASYNC_CALLBACK, EVENTS + "Persist", EVENTS + "PersistAll", EVENTS + "Callback", STATE + "Persist", STATE + "Callback"},
+      method = Hook.CONSTRUCTOR)
+  public static final class KeepLine {
+    @OnMethodExit
+    public static void exit(@This Sited later) {
+      later.causelineSite(CallSites.ofLater());
+    }
+  }
+
+  /** The function that sends a reply is about to run. */
+  @Hook(in = {EVENTS + "Callback", STATE + "Callback"}, method = "sideEffect")
+  public static final class Reply {
+    @OnMethodExit
+    public static void exit(@This Sited reply) {
+      CallSites.at(reply.causelineSite());
+    }
+  }
+
   /** The effect has the event as the application made it, before any adapter. */
   @Hook(
       in = {EVENTS + "Persist", STATE + "Persist"},
       method = "event|newState")
   public static final class Writing {
     @OnMethodExit
-    public static void exit(@Return @Nullable Object value) {
-      HandlerEvents.writing(value, false);
+    public static void exit(@This Sited effect, @Return @Nullable Object value) {
+      HandlerEvents.writing(value, false, effect.causelineSite());
     }
   }
 
   @Hook(in = EVENTS + "PersistAll", method = "events")
   public static final class WritingAll {
     @OnMethodExit
-    public static void exit(@Return @Nullable Object events) {
-      HandlerEvents.writing(events, true);
+    public static void exit(@This Sited effect, @Return @Nullable Object events) {
+      HandlerEvents.writing(events, true, effect.causelineSite());
     }
   }
 
@@ -236,7 +259,7 @@ public final class PersistenceHooks {
   public static final class WritingReplicated {
     @OnMethodEnter
     public static void enter(@Argument(1) Object replicated) {
-      HandlerEvents.writing(Reflect.call(replicated, "event"), false);
+      HandlerEvents.writing(Reflect.call(replicated, "event"), false, Sites.NONE);
     }
   }
 

@@ -1,11 +1,16 @@
 package io.causeline.agent.trace;
 
-import io.causeline.recorder.Locator;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.recorder.Sites;
+import io.causeline.recorder.jit.DontInline;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Tells the application's frames from those of the framework, the platform and the agent. */
-public final class CallSites implements Locator {
+/**
+ * Notes which line of the application is calling the framework, for as long as that call lasts. The
+ * number of a line that only asks for a later send or write is negated, and is kept with whatever
+ * will make that.
+ */
+public final class CallSites {
   private static final List<String> LIBRARIES =
       List.of(
           "org.apache.pekko.",
@@ -20,60 +25,38 @@ public final class CallSites implements Locator {
           "org.asynchttpclient.",
           "play.",
           "io.causeline.agent.",
+          "io.causeline.probe.",
           "io.causeline.recorder.");
 
-  /** These run work that was set up elsewhere, so their caller did not ask for the send. */
-  private static final List<String> RUNNERS =
-      List.of(
-          "scala.concurrent.",
-          "java.util.concurrent.",
-          ".actor.typed.Behavior$",
-          ".stream.impl.fusing.GraphInterpreter");
+  /** Something that the framework makes for a later send or write. */
+  public interface Sited {
+    int causelineSite();
 
-  @Override
-  public @Nullable String ofSend(StackTraceElement[] stack) {
-    for (StackTraceElement frame : stack) {
-      if (runsOtherWork(frame)) {
-        return null;
-      } else if (isApplications(frame)) {
-        return lineOf(frame);
-      }
+    void causelineSite(int site);
+  }
+
+  private CallSites() {}
+
+  public static boolean isApplications(String className) {
+    return !Framework.startsWithAny(className, LIBRARIES);
+  }
+
+  /** The application's woven code calls this before a call, and with no site after it. */
+  @DontInline
+  public static void at(int site) {
+    try {
+      Frames.withLane().context.site = site;
+    } catch (Throwable failure) {
+      Node.hookFailed(failure);
     }
-    return null;
   }
 
-  @Override
-  public @Nullable String ofFailure(StackTraceElement[] stack) {
-    for (StackTraceElement frame : stack) {
-      if (isApplications(frame)) {
-        return isForwarder(frame) ? null : lineOf(frame);
-      }
-    }
-    return null;
+  /** The line that is asking for something later, if one is. */
+  public static int ofLater() {
+    return ofLater(Frames.withLane().context.site);
   }
 
-  private static boolean runsOtherWork(StackTraceElement frame) {
-    for (String runner : RUNNERS) {
-      if (frame.getClassName().contains(runner)) {
-        return true;
-      }
-    }
-    return isForwarder(frame);
-  }
-
-  /** Scala copies the framework's aroundReceive and its like into each actor's class. */
-  private static boolean isForwarder(StackTraceElement frame) {
-    return frame.getMethodName().startsWith("around")
-        || frame.getMethodName().contains("$$super$around");
-  }
-
-  private static boolean isApplications(StackTraceElement frame) {
-    return !Framework.startsWithAny(frame.getClassName(), LIBRARIES);
-  }
-
-  private static @Nullable String lineOf(StackTraceElement frame) {
-    return frame.getFileName() == null || frame.getLineNumber() <= 0
-        ? null
-        : frame.getFileName() + ":" + frame.getLineNumber();
+  public static int ofLater(int noted) {
+    return Math.max(Sites.NONE, -noted);
   }
 }

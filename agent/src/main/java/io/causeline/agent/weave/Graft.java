@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.streams.StreamPart;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
@@ -75,6 +76,15 @@ enum Graft {
       SeldomCarrier.class,
       "stream.stage.ConcurrentAsyncCallbackState$Event",
       "stream.impl.fusing.GraphInterpreterShell$AsyncInput"),
+  SITED(
+      CallSites.Sited.class,
+      "persistence.Eventsourced$AsyncHandlerInvocation",
+      "persistence.Eventsourced$StashingHandlerInvocation",
+      "persistence.typed.internal.Callback",
+      "persistence.typed.internal.Persist",
+      "persistence.typed.internal.PersistAll",
+      "persistence.typed.state.internal.Callback",
+      "persistence.typed.state.internal.Persist"),
   FRAME_BUFFER(FrameBuffer.class, "remote.artery.EnvelopeBuffer"),
   ACTOR(ActorHolder.class, "actor.ActorCell"),
   HOLDER(
@@ -220,6 +230,7 @@ enum Graft {
         holder(type);
         type.variable("causelineQuiet", boolean.class);
       }
+      case SITED -> type.variable("causelineSite", int.class);
       case CALLBACK -> {
         type.variable("causelineSetUp", SetUp.class);
         type.variable("causelineSource", Noted.class);

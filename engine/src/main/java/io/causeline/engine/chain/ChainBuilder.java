@@ -484,7 +484,12 @@ public final class ChainBuilder {
     String id = idOf(record.id, index);
     return events
         .computeIfAbsent(
-            id, unused -> new Placed(describe(id, record, kind, message), record, index))
+            id, unused -> {
+  Event event = describe(id, record, kind, message);
+  // An aside may give its line to the send that comes right after it.
+  boolean isNext = index == 1 && record.kind() == RecordKind.ASIDE;
+  return new Placed(isNext ? located(event, record) : event, record, index);
+})
         .event();
   }
 
@@ -550,12 +555,13 @@ public final class ChainBuilder {
     event = node == null ? event : event.deployedAs(node.service(), node.version());
     Trace trace = record.id == message.id ? traceOf(record.type, values) : null;
     event = trace == null ? event : event.within(trace);
-    // A receive's shape stands in for a send that has no record, and has no lines.
-    List<String> lines = shape == null ? List.of() : shape.source().lines();
-    if (shape == null || lines.isEmpty()) {
-      return event;
-    }
-    return shape.source().exact() ? event.from(lines.get(0), List.of()) : event.from(null, lines);
+    return record.id == message.id ? located(event, record) : event;
+  }
+
+  /** A record of an older agent may have only the lines of other events, which are left out. */
+  private static Event located(Event event, Vertex record) {
+    Shape shape = record.type.shape;
+    return shape != null && shape.source().exact() ? event.from(shape.source().lines().get(0), List.of()) : event;
   }
 
   private static @Nullable Trace traceOf(RecordType type, @Nullable Object[] values) {

@@ -1,5 +1,7 @@
 package io.causeline.recorder.doubles;
 
+import io.causeline.wire.ForkedSend;
+import java.util.List;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.RecordWriter;
@@ -75,6 +77,10 @@ public final class MemoryNode {
                 finish(true);
               }
             });
+  }
+
+  public void forksAre(List<ForkedSend> sends) {
+    application.forksAre(sends);
   }
 
   public Recorder recorder() {

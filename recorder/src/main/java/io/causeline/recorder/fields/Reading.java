@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.Sites;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.JournalState;
 import io.causeline.recorder.Marked;
@@ -89,6 +90,12 @@ public final class Reading {
   Reading standingFor(EventKind event) {
     return new Reading(
         role, watched, Objects.requireNonNull(shape).standingFor(event), fields, hashed);
+  }
+
+  /** The reading for the events of one line. */
+  @ForceInline
+  public Reading at(int site) {
+    return site == Sites.NONE ? this : sources().at(site);
   }
 
   /** Threads that race here may each make one, and all but one are dropped. */

@@ -1,98 +1,134 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Locator;
+import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.wire.ForkedSend;
 import io.causeline.wire.Shape;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source lines of one kind of actor's sends of one class, or of its failures with one class.
+ * The lines from which one kind of actor sends or persists one class, or fails with it.
  *
- * <p>Reading a stack takes over 100,000 instructions, so it is done for the first events and then
- * seldom. The events between carry the lines that have been seen so far, and say that those are not
- * their own.
+ * <p>An event with a record has its line in that record's shape, which a batch spells out once. A
+ * send with no record needs an aside before it. So it gets one only while its line is seldom used,
+ * or once a report has shown such a send as a fork. See journal/decisions/source-lines.md.
+ *
+ * <p>Threads may race here, which at worst makes a reading or an aside more.
  */
 public final class SourceLines {
-  static final int READ_AT_ONCE = 32;
-  static final long READ_EVERY_MICROS = 10_000_000;
+  static final int AT_ONCE = 100;
+  static final long EVERY_MICROS = 100_000;
+  static final long REST_MICROS = 4_000_000;
 
-  static final long REST_MAX_MICROS = 15 * READ_EVERY_MICROS;
+  private static final int LINES_MAX = 64;
 
-  private static final int LINES_MAX = 8;
-  private static final long BUSY_WITHIN_MICROS = 200_000;
+  private static final class Line {
+    final int site;
+    final Reading reading;
+
+    /** Each aside moves this on, and none is written while it lies ahead. */
+    long paidUntil;
+
+    long restsUntil;
+
+    Line(int site, Reading reading) {
+      this.site = site;
+      this.reading = reading;
+    }
+  }
 
   private final Reading unlocated;
-
-  /** Threads may race for a reading of the stack, which at worst makes one more. */
-  private volatile long nextReadAt;
-
-  /** How much longer than usual it has waited for that. */
-  private long rest;
-
-  /** Null until a line has been found. */
-  private volatile @Nullable Seen seen;
-
-  /** A reading for each line, and one for the events whose stack is not read. */
-  private record Seen(Map<String, Reading> byLine, Reading unread) {}
+  private final ForkedSend asFork;
+  private volatile Line[] ownRecords = {};
+  private volatile Line[] asides = {};
 
   SourceLines(Reading unlocated) {
     this.unlocated = unlocated;
+    asFork =
+        new ForkedSend(
+            unlocated.role.role.className(), Objects.requireNonNull(unlocated.shape()).name());
   }
 
-  /** {@code failure} is null for a send. */
-  public Reading reading(Locator locator, @Nullable Throwable failure, long now) {
-    if (now >= nextReadAt) {
-      return read(locator, failure, now);
-    }
-    Seen known = seen;
-    return known == null ? unlocated : known.unread();
+  /** The reading for an event's own record. */
+  @ForceInline
+  public Reading at(int site) {
+    Line line = find(ownRecords, site);
+    return line != null ? line.reading : addOwn(site);
+  }
+
+  /** The reading of the aside that must come just before a send with no record, if one must. */
+  @ForceInline
+  public @Nullable Reading asideAt(int site, long now, Set<ForkedSend> forks) {
+    Line line = find(asides, site);
+    return line != null && now < line.restsUntil ? null : spend(line, site, now, forks);
   }
 
   @DontInline
-  private Reading read(Locator locator, @Nullable Throwable failure, long now) {
-    boolean busy = now - nextReadAt < BUSY_WITHIN_MICROS;
-    nextReadAt =
-        Math.max(nextReadAt, now - (READ_AT_ONCE - 1) * READ_EVERY_MICROS) + READ_EVERY_MICROS;
-    String line =
-        failure == null
-            ? locator.ofSend(new Throwable().getStackTrace())
-            : locator.ofFailure(stackOf(failure));
-    if (line == null) {
-      restIf(busy);
+  private @Nullable Reading spend(@Nullable Line known, int site, long now, Set<ForkedSend> forks) {
+    Line line = known != null ? known : addAside(site);
+    if (line == null || forks.contains(asFork)) {
+      return line == null ? null : line.reading;
+    }
+    long paidUntil = Math.max(line.paidUntil, now - (AT_ONCE - 1) * EVERY_MICROS);
+    if (paidUntil > now) {
+      line.restsUntil = now + REST_MICROS;
+      line.paidUntil = line.restsUntil;
+      return null;
+    }
+    line.paidUntil = paidUntil + EVERY_MICROS;
+    return line.reading;
+  }
+
+  /** Undoes {@link #asideAt}, for a caller that will ask again. */
+  public void refund(int site) {
+    Line line = find(asides, site);
+    if (line != null) {
+      line.paidUntil -= EVERY_MICROS;
+    }
+  }
+
+  @DontInline
+  private Reading addOwn(int site) {
+    if (ownRecords.length == LINES_MAX) {
       return unlocated;
     }
-    Seen before = seen;
-    Map<String, Reading> known = before == null ? Map.of() : before.byLine();
-    Reading exact = known.get(line);
-    if (exact != null || known.size() == LINES_MAX) {
-      restIf(busy);
-      return exact == null ? unlocated : exact;
-    }
-    rest = 0;
-    exact = unlocated.from(new Shape.Source(List.of(line), true));
-    Map<String, Reading> more = new TreeMap<>(known);
-    more.put(line, exact);
-    seen = new Seen(more, unlocated.from(new Shape.Source(List.copyOf(more.keySet()), false)));
-    return exact;
+    Line line = new Line(site, unlocated.from(sourceOf(site)));
+    ownRecords = with(ownRecords, line);
+    return line.reading;
   }
 
-  /** Of events that come so often, hardly one has its own line, and the stack shows nothing new. */
-  private void restIf(boolean busy) {
-    rest = busy ? Math.min(2 * rest + READ_EVERY_MICROS, REST_MAX_MICROS) : 0;
-    long usual = nextReadAt;
-    nextReadAt = usual + rest;
+  private @Nullable Line addAside(int site) {
+    if (asides.length == LINES_MAX) {
+      return null;
+    }
+    Shape shape = Shape.builtIn("line").from(sourceOf(site));
+    Line line = new Line(site, Reading.withoutFields(unlocated.role, false, shape));
+    asides = with(asides, line);
+    return line;
   }
 
-  /** No method of the application's may run, so a stack that it computes itself is left unread. */
-  private static StackTraceElement[] stackOf(Throwable failure) {
-    try {
-      Class<?> author = failure.getClass().getMethod("getStackTrace").getDeclaringClass();
-      return Modules.isJdk(author) ? failure.getStackTrace() : new StackTraceElement[0];
-    } catch (NoSuchMethodException | LinkageError unresolvable) {
-      return new StackTraceElement[0];
+  private static Shape.Source sourceOf(int site) {
+    return new Shape.Source(List.of(Sites.lineOf(site)), true);
+  }
+
+  @ForceInline
+  private static @Nullable Line find(Line[] lines, int site) {
+    for (Line line : lines) {
+      if (line.site == site) {
+        return line;
+      }
     }
+    return null;
+  }
+
+  private static Line[] with(Line[] lines, Line more) {
+    Line[] all = Arrays.copyOf(lines, Math.min(lines.length + 1, LINES_MAX));
+    all[all.length - 1] = more;
+    return all;
   }
 }

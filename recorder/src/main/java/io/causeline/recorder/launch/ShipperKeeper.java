@@ -1,5 +1,6 @@
 package io.causeline.recorder.launch;
 
+import io.causeline.wire.ForkedSend;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.function.Predicate.not;
@@ -217,6 +218,8 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
           assigned = true;
         } else if (line.startsWith(Shipper.MEMBERS)) {
           members = line.substring(Shipper.MEMBERS.length());
+        } else if (line.startsWith(Shipper.FORKS)) {
+          follower.forksAre(ForkedSend.decode(Base64.getDecoder().decode(line.substring(Shipper.FORKS.length()))));
         } else if (line.equals(Shipper.UNASSIGN)) {
           follower.unassign();
           worked = true;

@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.wire.ForkedSend;
 import io.causeline.recorder.Registration;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -34,6 +35,9 @@ public record RecordingOrder(int number, Node node, CapturePlan plan, long keyPr
 
     /** For the next sender, since every monitor that was configured may have been replaced. */
     default void membersAre(List<String> members) {}
+
+    /** Names the sends that are to have their lines, however often they are made. */
+    default void forksAre(List<ForkedSend> sends) {}
 
     /** The sender is closing, so nothing may be recorded ever again. */
     void stop();

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.wire.ForkedSend;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.Application;
@@ -482,6 +483,11 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     return container == null || identity.node() != 0 || Boot.ID.isEmpty()
         ? ""
         : new Origin(container, Boot.ID, startedAt).text();
+  }
+
+  @Override
+  public void forksAre(byte[] sends) {
+    application.forksAre(ForkedSend.decode(sends));
   }
 
   @Override

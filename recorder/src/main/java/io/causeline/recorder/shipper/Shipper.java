@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.wire.ForkedSend;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
@@ -38,6 +39,7 @@ public final class Shipper {
   public static final String ASSIGN = "assign ";
   public static final String UNASSIGN = "unassign";
   public static final String MEMBERS = "members ";
+  public static final String FORKS = "forks ";
   public static final String ALLOW_EXIT = "allow exit";
   public static final String SIGNALLED = "signalled";
   public static final int EXIT_SHORT_OF_MEMORY = 75;
@@ -122,6 +124,11 @@ public final class Shipper {
     @Override
     public void membersAre(List<String> members) {
       System.out.println(MEMBERS + String.join(" ", members));
+    }
+
+    @Override
+    public void forksAre(List<ForkedSend> sends) {
+      System.out.println(FORKS + Base64.getEncoder().encodeToString(ForkedSend.encode(sends)));
     }
 
     @Override

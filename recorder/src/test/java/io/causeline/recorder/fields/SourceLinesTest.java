@@ -2,52 +2,63 @@ package io.causeline.recorder.fields;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.Locator;
-import io.causeline.recorder.RecorderTest;
+import io.causeline.recorder.Sites;
 import io.causeline.recorder.doubles.MemoryNode;
-import io.causeline.wire.CapturePlan.Capture;
-import io.causeline.wire.EventKind;
+import io.causeline.recorder.doubles.Transcript;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.ForkedSend;
+import io.causeline.wire.Stamp;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SourceLinesTest implements Locator {
+/** Which sends that no rule names get an aside with their line. */
+class SourceLinesTest {
   private long micros = 1_000_000_000;
-  private int stacksRead;
+  private final Transcript transcript = new Transcript();
+  private final MemoryNode node =
+      new MemoryNode(1, CapturePlan.EMPTY, 1 << 10, () -> micros * 1000, transcript::add);
+  private final Context context = new Context();
 
-  @Test
-  void aRareSendAlwaysHasItsStackRead() {
-    sendForAnHour(12_000);
-    assertThat(stacksRead).isEqualTo(300);
+  SourceLinesTest() {
+    node.recorder().strand(context, null, BuiltIn.TASK, Stamp.UNKNOWN, 0);
   }
 
   @Test
-  void aFrequentSendFromOneLineHasItReadEverMoreSeldom() {
-    sendForAnHour(150);
-    assertThat(stacksRead - SourceLines.READ_AT_ONCE).isBetween(20, 30);
+  void eachSendOfARareLineGetsOne() {
+    assertThat(asidesInAMinute(200)).isEqualTo(300);
   }
 
-  private void sendForAnHour(int everyMillis) {
-    var plan = RecorderTest.plan(1, List.of(), new Capture(EventKind.SEND, null, null, List.of()));
-    MemoryNode node = new MemoryNode(1, plan, 1 << 8, () -> micros * 1000, batch -> {});
-    Context context = new Context();
-    node.recorder().locateWith(this);
-    node.recorder().thread(context, "main");
-    for (int millis = 0; millis < 3_600_000; millis += everyMillis) {
+  @Test
+  void aBusyLineGetsFewAndAllAgainOnceItIsRare() {
+    assertThat(asidesInAMinute(5) - SourceLines.AT_ONCE).isBetween(10L, 25L);
+    micros += SourceLines.REST_MICROS;
+    assertThat(asidesInAMinute(200)).isEqualTo(300);
+  }
+
+  @Test
+  void aBusyLineGetsAllOnceItHasBeenAFork() {
+    asidesInAMinute(5);
+    node.forksAre(List.of(new ForkedSend("", "String")));
+    micros += SourceLines.REST_MICROS;
+    assertThat(asidesInAMinute(5)).isEqualTo(12_000);
+  }
+
+  private long asidesInAMinute(int everyMillis) {
+    long before = asides();
+    for (int millis = 0; millis < 60_000; millis += everyMillis) {
       micros += everyMillis * 1000L;
       node.flush();
+      context.site = Sites.of("Shop.java", 1);
       node.recorder().send(context, "message");
     }
+    micros += 200_000;
+    node.flush();
+    return asides() - before;
   }
 
-  @Override
-  public String ofSend(StackTraceElement[] stack) {
-    stacksRead++;
-    return "Shop.java:1";
-  }
-
-  @Override
-  public String ofFailure(StackTraceElement[] stack) {
-    return ofSend(stack);
+  private long asides() {
+    return transcript.entries().stream().filter(it -> it.message().equals("(line)")).count();
   }
 }

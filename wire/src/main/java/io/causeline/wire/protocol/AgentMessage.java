@@ -105,6 +105,9 @@ public sealed interface AgentMessage {
   /** Says that the monitors have changed since the {@link Welcome}. */
   record Members(List<String> monitors) implements AgentMessage {}
 
+  /** Says which sends to give their lines, as {@link io.causeline.wire.ForkedSend} encodes them. */
+  record Forks(byte[] sends) implements AgentMessage {}
+
   /** Turns an agent away, at any time. The monitor then closes the connection. */
   record Refused(Reason reason, String detail) implements AgentMessage {}
 

@@ -42,6 +42,7 @@ public final class AgentMessages {
   private static final int RESEND = 10;
   private static final int SEEN = 12;
   private static final int MEMBERS = 13;
+  private static final int FORKS = 14;
 
   /** A hello from an agent that this release cannot serve. */
   public static final class OtherVersion extends ProtocolException {
@@ -161,6 +162,9 @@ public final class AgentMessages {
     } else if (message instanceof AgentMessage.Members members) {
       out.writeByte(MEMBERS);
       writeTexts(members.monitors(), out);
+    } else if (message instanceof AgentMessage.Forks forks) {
+      out.writeByte(FORKS);
+      out.write(forks.sends());
     } else if (message instanceof AgentMessage.Refused refused) {
       out.writeByte(REFUSED);
       out.writeByte(refused.reason().ordinal());
@@ -205,6 +209,7 @@ public final class AgentMessages {
               in.readLong(),
               readTexts(in));
       case MEMBERS -> new AgentMessage.Members(readTexts(in));
+      case FORKS -> new AgentMessage.Forks(rest(in));
       case REFUSED -> new AgentMessage.Refused(readReason(in), in.readUTF());
       case PLAN -> {
         boolean off = in.readBoolean();

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -116,7 +117,7 @@ public final class Controller {
     controller.send(frame, BuiltIn.REQUEST, call);
     long turn = frame.stack.newTurn(false);
     return Continuation.begin(
-        new SetUp(BuiltIn.REQUEST, call.record, call.tick, turn, controller.traced, null));
+        new SetUp(BuiltIn.REQUEST, call.record, call.tick, turn, controller.traced, null, Sites.NONE));
   }
 
   private static @Nullable Controller running() {

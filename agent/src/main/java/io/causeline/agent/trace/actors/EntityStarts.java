@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
@@ -62,7 +63,7 @@ public final class EntityStarts {
     }
     shard.describeAsFrameworks();
     long turn = starting.stack.newTurn(false);
-    return Continuation.begin(new SetUp(BuiltIn.REQUEST, record, tick, turn, shard, null));
+    return Continuation.begin(new SetUp(BuiltIn.REQUEST, record, tick, turn, shard, null, Sites.NONE));
   }
 
   /** Leaves the factory, and gives its past to the frame that spawns the entity. */

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
@@ -23,11 +24,12 @@ public final class HandlerEvents {
   /**
    * Notes what a typed actor is about to write: an event, a state, or a Scala sequence of events.
    */
-  public static void writing(@Nullable Object value, boolean several) {
+  public static void writing(@Nullable Object value, boolean several, int site) {
     TracedActor traced = Lane.runningActor();
     if (traced != null) {
       traced.writing = value;
       traced.writingSeveral = several;
+      traced.writingSite = site;
       traced.writeBegun = false;
     }
   }
@@ -66,7 +68,7 @@ public final class HandlerEvents {
         traced.journal.confirm();
         continue;
       }
-      long record = persisted(Frames.current().top(), event, number, events.size() == 1);
+      long record = persisted(Frames.current().top(), event, number, events.size() == 1, traced.writingSite);
       if (record != Stamp.NONE) {
         records = records == null ? new ArrayList<>(events.size()) : records;
         records.add(record);
@@ -108,11 +110,11 @@ public final class HandlerEvents {
   }
 
   /** Notes that a classic actor's callback is about to run. One that only defers wrote nothing. */
-  public static void callingBack() {
+  public static void callingBack(int site) {
     Frame frame = Frames.current().top();
     if (frame.payload != null && MessageClasses.isConfirmation(frame.payload)) {
       Object event = Reflect.call(frame.payload, "persistent");
-      persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event), true);
+      persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event), true, site);
     }
   }
 
@@ -133,8 +135,8 @@ public final class HandlerEvents {
   }
 
   /** Returns the event's record, or {@link Stamp#NONE} if no rule names it. */
-  private static long persisted(Frame frame, Object event, long number, boolean hasOwnCallback) {
-    long record = note(frame, EventKind.PERSIST, event);
+  private static long persisted(Frame frame, Object event, long number, boolean hasOwnCallback, int site) {
+    long record = note(frame, EventKind.PERSIST, event, site);
     if (record != Stamp.NONE && hasOwnCallback) {
       Node.recorder().followPersists(frame.context, record);
     }
@@ -146,9 +148,13 @@ public final class HandlerEvents {
   }
 
   public static long note(Frame frame, EventKind event, Object message) {
+    return note(frame, event, message, Sites.NONE);
+  }
+
+  private static long note(Frame frame, EventKind event, Object message, int site) {
     Omissions.note(frame, event, message);
     frame.open();
-    return Node.recorder().note(frame.context, event, untagged(message));
+    return Node.recorder().note(frame.context, event, untagged(message), site);
   }
 
   static Object untagged(Object event) {

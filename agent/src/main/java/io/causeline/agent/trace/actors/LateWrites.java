@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
@@ -27,7 +28,7 @@ public final class LateWrites {
   /** The journal is never even given some of them. Its own time-out is 10 s by default. */
   private static final Duration KEPT = Duration.ofMinutes(5);
 
-  private record Write(Object event, OwnCarrier asked) {}
+  private record Write(Object event, OwnCarrier asked, int site) {}
 
   private record Left(TracedActor traced, List<Write> writes) {}
 
@@ -61,7 +62,7 @@ public final class LateWrites {
       Object event = Reflect.call(callback, "evt");
       if (((Carrier) callback).causelinePayload() != DEFERRED
           && Node.recorder().watchesWrite(traced, HandlerEvents.untagged(event))) {
-        writes.add(new Write(event, setUp(frame, traced, (Carrier) callback)));
+        writes.add(new Write(event, setUp(frame, traced, (Carrier) callback), ((CallSites.Sited) callback).causelineSite()));
       }
     }
     if (!writes.isEmpty()) {
@@ -139,6 +140,6 @@ public final class LateWrites {
   private static void record(TracedActor traced, Write write) {
     Context context = new Context();
     Node.recorder().strand(context, traced, BuiltIn.CALLBACK, write.asked.record, write.asked.tick);
-    Node.recorder().note(context, EventKind.PERSIST, HandlerEvents.untagged(write.event));
+    Node.recorder().note(context, EventKind.PERSIST, HandlerEvents.untagged(write.event), write.site);
   }
 }

@@ -120,6 +120,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   public @Nullable Object writing;
 
   boolean writingSeveral;
+  int writingSite;
 
   /** False while the application's own code may still throw, and so keep that from the journal. */
   boolean writeBegun;

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
@@ -111,6 +112,7 @@ public final class Continuation {
       @Nullable Object argument) {
     Frame frame = Frames.current().next();
     Continuation run = frame.continuation;
+    frame.context.site = setUp.extras == null ? Sites.NONE : setUp.extras.site();
     run.setUp = setUp;
     run.inputs = received;
     run.function = function;

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -361,6 +362,8 @@ public final class Frame extends OwnCarrier {
     } else {
       OwnCarrier sent = stack.scratch;
       stamp(message, sent);
+      // A message that is only passed on must not leave its line to what it sets off.
+      context.site = Math.min(Sites.NONE, context.site);
       out.causelineCarry(sent.record, sent.tick, sent.payload);
       sent.payload = null;
     }

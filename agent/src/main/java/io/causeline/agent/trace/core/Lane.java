@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.Sites;
+import io.causeline.agent.trace.CallSites;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.MessageClasses;
@@ -112,6 +114,8 @@ public abstract class Lane extends ShortStep {
 
   @DontInline
   private Frame receiveStep(ActorHolder actorCell, TracedActor actor, Parcel in) {
+    // A call that threw has left its line.
+    context.site = Sites.NONE;
     if (isFree()
         && actor.recorded
         && actor.started
@@ -300,7 +304,7 @@ public abstract class Lane extends ShortStep {
   @DontInline
   private @Nullable SetUp setUpInActor(BuiltIn kind) {
     return sendsBuiltIn(kind)
-        ? new SetUp(kind, sentId(), sentBits(), turn(), actor(), timerMessage)
+        ? new SetUp(kind, sentId(), sentBits(), turn(), actor(), timerMessage, CallSites.ofLater(context.site))
         : null;
   }
 
@@ -410,12 +414,14 @@ public abstract class Lane extends ShortStep {
       return null;
     } else if (MessageClasses.isApplications(payload)) {
       Object way = wayToSend(actor, payload);
-      if (way == null || !opens() || !send(Node.recorder(), actor, payload, way)) {
+      int site = Math.max(Sites.NONE, context.site);
+      if (way == null || !opens() || !send(Node.recorder(), actor, payload, way, site)) {
         return null;
       }
     } else if (!sendsOwnTraffic(payload)) {
       return null;
     }
+    context.site = Math.min(Sites.NONE, context.site);
     record = sentId();
     tick = sentBits();
     return payload;
@@ -431,7 +437,7 @@ public abstract class Lane extends ShortStep {
   @DontInline
   private boolean sendsBuiltIn(BuiltIn message) {
     Object way = opens() ? wayToSendBuiltIn(actor()) : null;
-    return way != null && send(Node.recorder(), actor(), message, way);
+    return way != null && send(Node.recorder(), actor(), message, way, Sites.NONE);
   }
 
   @DontInline

@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.recorder.Sites;
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
@@ -48,12 +50,13 @@ public final class SetUp extends OwnCarrier {
    * @param relayed the message that a relay was passing on, as a slow router does
    * @param zipped the two futures that are being zipped, and then their function
    * @param completes whether the callback is a promise, which takes the result
+   * @param site the line that has asked for what it will send, as that of a {@code pipeTo}
    */
   public record Extras(
       @Nullable OwnCarrier relayed,
       @Nullable Object timerMessage,
       Object @Nullable [] zipped,
-      boolean completes) {}
+      boolean completes, int site) {}
 
   private SetUp(Frame frame, BuiltIn kind, @Nullable Extras extras) {
     this.kind = kind;
@@ -77,13 +80,13 @@ public final class SetUp extends OwnCarrier {
       long tick,
       long turn,
       TracedActor owner,
-      @Nullable Object timerMessage) {
+      @Nullable Object timerMessage, int site) {
     this.kind = kind;
     this.turn = turn;
     this.owner = owner;
     followsNoRead = true;
     causelineCarry(record, tick, kind);
-    extras = timerMessage == null ? null : new Extras(null, timerMessage, null, false);
+    extras = timerMessage == null && site == Sites.NONE ? null : new Extras(null, timerMessage, null, false, site);
     plain = Stamps.isPlainSend(record, tick);
     thread = "";
   }
@@ -160,9 +163,10 @@ public final class SetUp extends OwnCarrier {
   private static SetUp of(Frame frame, BuiltIn kind, boolean completes) {
     frame.continuation.beforeHandingOn();
     OwnCarrier relayed = frame.mode == Mode.FRAMEWORK ? relayedBy(frame) : null;
-    if (completes || relayed != null || frame.timerMessage != null || frame.zipped != null) {
+    int site = CallSites.ofLater(frame.context.site);
+    if (completes || site != Sites.NONE || relayed != null || frame.timerMessage != null || frame.zipped != null) {
       return new SetUp(
-          frame, kind, new Extras(relayed, frame.timerMessage, frame.zipped, completes));
+          frame, kind, new Extras(relayed, frame.timerMessage, frame.zipped, completes, site));
     }
     SetUp last = unchangedIn(frame);
     if (last == null || last.kind != kind) {

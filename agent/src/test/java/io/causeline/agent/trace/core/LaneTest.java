@@ -246,7 +246,7 @@ class LaneTest {
                   () -> PersistenceLane.awaitHandler(true),
                   () -> Lane.interpret(new InternalProtocol.IncomingCommand<>(in.message)),
                   () -> PersistenceLane.awaitHandler(false),
-                  () -> HandlerEvents.writing(event, false),
+                  () -> HandlerEvents.writing(event, false, 0),
                   () ->
                       Journals.writing(scala.collection.immutable.Nil.$colon$colon(stored(event))),
                   () -> tell(new JournalProtocol.DeleteMessagesTo("id", 0, null)),

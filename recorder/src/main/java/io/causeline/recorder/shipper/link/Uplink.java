@@ -69,6 +69,8 @@ public final class Uplink {
     /** The addresses that the monitors have now. */
     default void membersAre(List<String> members) {}
 
+    default void forksAre(byte[] sends) {}
+
     /** Null until the node has been welcomed. */
     @Nullable MeasuredClock clock();
 
@@ -264,6 +266,8 @@ public final class Uplink {
     } else if (message instanceof AgentMessage.Members members) {
       firstMonitorRetry.cancel();
       learn(members.monitors(), source.identity().node());
+    } else if (message instanceof AgentMessage.Forks forks) {
+      source.forksAre(forks.sends());
     } else if (message instanceof AgentMessage.Resend resend) {
       cursor = Math.min(cursor, resend.fromBatch());
     }

@@ -1,0 +1,104 @@
+package io.causeline.monitor.intake;
+
+import io.causeline.ledger.GroupMark;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredFindings.Group;
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.wire.ForkedSend;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Learns from the stored reports which sends have been forks, so that agents can give them their
+ * lines. Each such send costs a record, so only the groups that somebody may be working on count.
+ */
+final class ForkedSends {
+  private static final long LOOK_EVERY_MICROS = 2_000_000;
+  private static final long UNCHANGED_LOOK_EVERY_MICROS = 60_000_000;
+  private static final Duration KEPT = Duration.ofDays(7);
+  private static final int GROUPS_MAX = 64;
+
+  private final Ledger ledger;
+  private final Executor reader;
+  private CompletableFuture<?> look = CompletableFuture.completedFuture(null);
+  private long lookedAt;
+  private long reports;
+
+  /** Only the reader uses this. */
+  private Map<String, List<ForkedSend>> byGroup = Map.of();
+
+  private volatile List<ForkedSend> known = List.of();
+
+  /** {@code reader} may wait for the ledger. */
+  ForkedSends(Ledger ledger, Executor reader) {
+    this.ledger = ledger;
+    this.reader = reader;
+  }
+
+  /** Returns those that are known so far, and looks for more if it is time. It never waits. */
+  List<ForkedSend> latest(long storedReports, long now) {
+    long every = storedReports == reports ? UNCHANGED_LOOK_EVERY_MICROS : LOOK_EVERY_MICROS;
+    if (look.isDone() && Math.abs(now - lookedAt) >= every && storedReports + reports > 0) {
+      lookedAt = now;
+      reports = storedReports;
+      look = CompletableFuture.runAsync(() -> read(Times.instant(now).minus(KEPT)), reader);
+    }
+    return known;
+  }
+
+  private void read(Instant since) {
+    StoredFindings stored = ledger.archive();
+    Map<String, List<ForkedSend>> found = new HashMap<>();
+    stored.groups().stream()
+        .filter(group -> group.last().isAfter(since) && isOpen(group))
+        .sorted(Comparator.comparing(Group::last).reversed())
+        .limit(GROUPS_MAX)
+        .forEach(group -> found.put(group.id(), forksOf(group, stored)));
+    byGroup = found;
+    known =
+        found.values().stream()
+            .flatMap(List::stream)
+            .distinct()
+            .sorted(Comparator.comparing(ForkedSend::toString))
+            .toList();
+  }
+
+  private static boolean isOpen(Group group) {
+    return group.mark() == null || group.mark().state() == GroupMark.State.REGRESSED;
+  }
+
+  private List<ForkedSend> forksOf(Group group, StoredFindings stored) {
+    List<ForkedSend> forks = byGroup.get(group.id());
+    return forks != null
+        ? forks
+        : stored.report(group.example()).map(ForkedSends::of).orElse(List.of());
+  }
+
+  static List<ForkedSend> of(Report report) {
+    List<String> forks =
+        report.events().stream()
+            .map(Event::standing)
+            .filter(Objects::nonNull)
+            .map(standing -> standing.fork())
+            .filter(Objects::nonNull)
+            .toList();
+    return report.events().stream()
+        .filter(event -> forks.contains(event.id()) && event.kind() == Event.Kind.SEND)
+        .map(
+            send ->
+                new ForkedSend(
+                    Objects.requireNonNullElse(send.actorClass(), ""),
+                    Objects.requireNonNullElse(send.message(), "")))
+        .toList();
+  }
+}
