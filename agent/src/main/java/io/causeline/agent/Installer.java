@@ -1,5 +1,7 @@
 package io.causeline.agent;
 
+import io.causeline.agent.trace.RunningTests;
+import io.causeline.agent.weave.TestRunners;
 import io.causeline.agent.weave.SendingCalls;
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.FailureSites;
@@ -64,6 +66,9 @@ public final class Installer {
     try {
       new Weaver(AllHooks.list()).install(instrumentation);
       SendingCalls.install(instrumentation);
+      if (System.getProperty(GateRoll.PROPERTY) != null) {
+        instrumentation.addTransformer(new TestRunners(), true);
+      }
     } catch (Throwable failure) {
       Node.unhooked("the hooks could not be installed: " + failure);
     }
@@ -79,6 +84,7 @@ public final class Installer {
 
   private static void exit() {
     try {
+      RunningTests.endSystem();
       DeferredRecord.settleAll();
       OpenWrites.declareAtExit();
     } catch (Throwable failure) {

@@ -9,6 +9,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +58,12 @@ final class GateCommand implements Callable<Integer> {
       description = "Also fail on a name that no agent saw, such as a misspelt one under 'never'.")
   boolean strict;
 
+  @Option(names = "--allow-untriggered", description = "Pass a rule that the command never triggered.")
+  boolean allowsUntriggered;
+
+  @Option(names = "--junit-xml", paramLabel = "FILE", description = "Also write the result there, as JUnit's XML.")
+  @Nullable Path xml;
+
   @Mixin ClasspathOption classpath;
 
   @Parameters(paramLabel = "COMMAND", arity = "1..*", description = "What to run, after --.")
@@ -66,6 +73,11 @@ final class GateCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, RuleException {
     if (waitSeconds < 1) {
       throw Refusal.badInput("--wait must be at least 1");
+    }
+    if (xml != null) {
+      // A wrong path should not cost a whole run, nor an old result pass for this one's.
+      Files.createDirectories(xml.toAbsolutePath().resolve("..").normalize());
+      Files.writeString(xml, "");
     }
     CheckedRules checked = CheckedRules.read(rules);
     CheckedRules.warn(classpath.check(rules, checked.text()));
@@ -103,13 +115,15 @@ final class GateCommand implements Callable<Integer> {
     Status status = wait.status();
 
     ReportSearch all = new ReportSearch(null, null, null, null, null, null);
-    client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
+    GateViolations violations = new GateViolations(checked.rules(), jvms.ends());
+    client.search(all, Long.MAX_VALUE, violations::add);
+    violations.shown.forEach(report -> Out.paragraph(ReportText.of(report)));
     List<Gap> gaps = client.gaps();
     Incident.of(gaps).stream().limit(SHOWN_MOST).forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.ofNodesAndRules(status));
     List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog(), client.classNames());
     CheckedRules.warn(unseen);
-    List<String> failures = new ArrayList<>(GateResult.failures(exit, wait, gaps));
+    List<String> failures = new ArrayList<>(GateResult.failures(exit, wait, gaps, allowsUntriggered));
     long unheard = jvms.withActors() - status.nodes().size();
     if (unheard > 0) {
       failures.add(Text.count(unheard, "JVM") + " with an actor system never reached the monitor");
@@ -133,11 +147,27 @@ final class GateCommand implements Callable<Integer> {
     if (strict && !unseen.isEmpty()) {
       failures.add(Text.count(unseen.size(), "name") + " that no agent saw");
     }
-    failures.forEach(failure -> Out.line("FAILED: " + failure));
-    if (failures.isEmpty()) {
-      Out.line("PASSED: every rule held, and each but a 'never' was triggered");
+    if (xml != null) {
+      new GateXml(status, violations, failures).write(xml);
     }
-    return failures.isEmpty() ? Exit.OK : Exit.FAILED;
+    return conclude(status, violations, failures);
+  }
+
+  private int conclude(Status status, GateViolations violations, List<String> failures) {
+    violations.cutShort.forEach((culprit, tally) -> Out.line("NOT JUDGED: " + GateResult.cutShort(culprit, tally)));
+    long broken = status.reports() - violations.countCutShort();
+    if (broken > 0) {
+      Out.line("FAILED: " + Text.count(broken, "violation"));
+    }
+    if (violations.broken.keySet().stream().anyMatch(it -> !it.tests().isEmpty())) {
+      violations.broken.forEach((culprit, tally) -> Out.line("  " + GateResult.broke(culprit, tally)));
+    }
+    failures.forEach(failure -> Out.line("FAILED: " + failure));
+    if (broken > 0 || !violations.broken.isEmpty() || !failures.isEmpty()) {
+      return Exit.FAILED;
+    }
+    Out.line(allowsUntriggered || !violations.cutShort.isEmpty() ? "PASSED: no rule was broken" : "PASSED: every rule held, and each but a 'never' was triggered");
+    return Exit.OK;
   }
 
   /** Gives up without a word when the time is over. */

@@ -1,5 +1,8 @@
 package io.causeline.cli;
 
+import java.util.stream.Collectors;
+import io.causeline.cli.GateViolations.Tally;
+import io.causeline.cli.GateViolations.Culprit;
 import io.causeline.api.Status;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
@@ -15,7 +18,8 @@ final class GateResult {
     return status.checkedThrough() != null && !status.checkedThrough().isBefore(time);
   }
 
-  static List<String> failures(int exit, GateWait wait, List<Gap> gaps) {
+  /** All but the violations. */
+  static List<String> failures(int exit, GateWait wait, List<Gap> gaps, boolean allowsUntriggered) {
     Status status = wait.status();
     List<String> failures = new ArrayList<>();
     if (exit != 0) {
@@ -23,9 +27,6 @@ final class GateResult {
     }
     if (status.nodes().isEmpty()) {
       failures.add("no JVM with an actor system connected");
-    }
-    if (status.reports() > 0) {
-      failures.add(Text.count(status.reports(), "violation"));
     }
     long unchecked = status.gaps() - gaps.stream().filter(it -> hidesNothing(it, status)).count();
     if (unchecked > 0) {
@@ -38,7 +39,7 @@ final class GateResult {
     }
     for (Status.Rule rule : status.rules()) {
       long open = rule.counts().open();
-      if (rule.counts().triggers() == 0 && !status.neverRules().contains(rule.name())) {
+      if (rule.counts().triggers() == 0 && !allowsUntriggered && !status.neverRules().contains(rule.name())) {
         failures.add("rule " + rule.name() + " was never triggered");
       } else if (open > 0) {
         failures.add(
@@ -47,6 +48,19 @@ final class GateResult {
       rule.counts().errors().forEach(error -> failures.add("rule " + rule.name() + ": " + error));
     }
     return failures;
+  }
+
+  static String broke(Culprit culprit, Tally tally) {
+    String who = culprit.tests().isEmpty() ? "no known test" : testsOf(culprit);
+    return who + " broke " + culprit.rule() + (tally.count() == 1 ? "" : " " + tally.count() + " times");
+  }
+
+  static String cutShort(Culprit culprit, Tally tally) {
+    return "the end of %s cut short %s of %s".formatted(testsOf(culprit), Text.count(tally.count(), "window"), culprit.rule());
+  }
+
+  private static String testsOf(Culprit culprit) {
+    return Text.safe(culprit.tests().stream().map(Object::toString).collect(Collectors.joining(" together with ")));
   }
 
   /** A later JVM of the run may bring a rule's class. If none does, that rule keeps an open gap. */

@@ -1,5 +1,8 @@
 package io.causeline.cli;
 
+import java.util.Objects;
+import java.nio.charset.StandardCharsets;
+import io.causeline.wire.TestEnd;
 import io.causeline.wire.GateRoll;
 import java.io.File;
 import java.io.IOException;
@@ -45,9 +48,11 @@ final class GatedJvms {
   private final Set<Long> unableToSign = new HashSet<>();
   private final Set<Map<String, Object>> otherFiles = new HashSet<>();
   private final Path roll;
+  private final Path ends;
 
   GatedJvms(Path folder) throws IOException {
     roll = Files.createFile(folder.resolve("roll"));
+    ends = Files.createFile(Path.of(roll + TestEnd.SUFFIX));
   }
 
   /** Every JVM reads this variable, so the agent also reaches those that a build tool forks. */
@@ -118,6 +123,11 @@ final class GatedJvms {
   /** How many JVMs have started an actor system, whether or not they reached the monitor. */
   long withActors() throws IOException {
     return Files.size(roll) + unableToSign.size();
+  }
+
+  /** When tests and actor systems have ended. */
+  List<TestEnd> ends() throws IOException {
+    return new String(Files.readAllBytes(ends), StandardCharsets.UTF_8).lines().map(TestEnd::parse).filter(Objects::nonNull).toList();
   }
 
   /** The command's processes that still run. Any of them may yet start an actor system. */

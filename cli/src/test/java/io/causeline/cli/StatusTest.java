@@ -75,7 +75,7 @@ class StatusTest {
     wait.isOver(false, status(ENDED, gaps, triggers, node));
     wait.isOver(false, status(ENDED, ENDED.plusSeconds(seconds), gaps, triggers, node));
 
-    assertThat(GateResult.failures(exit, wait, List.of()))
+    assertThat(GateResult.failures(exit, wait, List.of(), false))
         .singleElement()
         .asString()
         .contains(cause);
@@ -90,10 +90,10 @@ class StatusTest {
     assertThat(wait.isOver(!connected, status(ENDED, 0, 1, connected ? "live" : "exited")))
         .isFalse();
     assertThat(wait.isOver(false, status(exit, exit.minusSeconds(1), 0, 1, "exited"))).isFalse();
-    assertThat(GateResult.failures(0, wait, List.of()))
+    assertThat(GateResult.failures(0, wait, List.of(), false))
         .containsExactly("checking had not finished; raise --wait");
     assertThat(wait.isOver(false, status(exit.plusSeconds(1), exit, 0, 1, "exited"))).isTrue();
-    assertThat(GateResult.failures(0, wait, List.of())).isEmpty();
+    assertThat(GateResult.failures(0, wait, List.of(), false)).isEmpty();
   }
 
   private static Status status(Instant now, int gaps, int triggers, String node)

@@ -34,4 +34,7 @@ public final class Activity {
 
   long deferredId;
   long deferredBits;
+
+  /** A thread's last record before it was renamed. No later send may share it. */
+  long underOldName;
 }

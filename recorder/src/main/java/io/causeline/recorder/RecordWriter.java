@@ -422,6 +422,7 @@ public final class RecordWriter {
     return node != null
         && thread.generation == node.generation()
         && thread.latest == record
+        && thread.underOldName != record
         && Stamp.isRecord(record)
         && thread.clock + ROOT_FRESH_MICROS >= node.clock().notEarlierThan();
   }
@@ -444,7 +445,7 @@ public final class RecordWriter {
 
   /** Goes on under a new record: after nested steps of the same actor, or when indexes run out. */
   @DontInline
-  private void resume(Context context, Activity activity) {
+  void resume(Context context, Activity activity) {
     long bits = Stamp.tick(activity.head == Stamp.UNKNOWN ? 0 : activity.clock, Stamp.OWN);
     record(context, activity, RecordKind.ASIDE, null, inStamp(activity, activity.head), bits);
   }

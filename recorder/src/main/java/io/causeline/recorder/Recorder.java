@@ -241,7 +241,7 @@ public final class Recorder implements AutoCloseable {
     Activity activity = context.current();
     ActorState actor = activity.actor;
     if (actor == null) {
-      root(context, Thread.currentThread().getName(), message, false);
+      root(context, ThreadNames.current(), message, false);
       return;
     }
     if (activity.deferred != null) {
@@ -393,7 +393,7 @@ public final class Recorder implements AutoCloseable {
     ActorState actor =
         giverOf(owner) != null
             ? requireNonNull(owner)
-            : unreadThread(Thread.currentThread().getName());
+            : unreadThread(ThreadNames.current());
     return followsNoRead ? actor : ThreadState.afterRead(actor);
   }
 
@@ -407,10 +407,29 @@ public final class Recorder implements AutoCloseable {
     Activity activity = context.current();
     ActorState named = activity.actor;
     if (activity.ofThread && named != null && !named.id.equals(name)) {
-      ThreadState renamed =
-          named.parent == null ? unreadThread(name) : ThreadState.of(name, named.parent);
-      activity.actor = context.followsNoRead() ? renamed : ThreadState.afterRead(renamed);
+      rename(context, named, name);
     }
+  }
+
+  /** Calls the running thread so from its next send on, or with null by its own name again. */
+  public void nameThread(Context context, @Nullable String name) {
+    ThreadNames.give(name);
+    Activity activity = context.current();
+    if (activity.actor instanceof ThreadState named) {
+      rename(context, named, ThreadNames.current());
+      if (!activity.ofThread) {
+        // A strand's sends bear the name of the record before them.
+        recordWriter.resume(context, entered(context));
+      }
+    }
+  }
+
+  private void rename(Context context, ActorState named, String name) {
+    Activity activity = context.current();
+    ThreadState renamed =
+        named.parent == null ? unreadThread(name) : ThreadState.of(name, named.parent);
+    activity.actor = context.followsNoRead() ? renamed : ThreadState.afterRead(renamed);
+    activity.underOldName = activity.latest;
   }
 
   private static void enterThread(Context context, ActorState thread) {
@@ -471,7 +490,7 @@ public final class Recorder implements AutoCloseable {
   public void deadLetter(Context context, Object message, long id, long bits, Runnable findGone) {
     context.push();
     try {
-      thread(context, Thread.currentThread().getName());
+      thread(context, ThreadNames.current());
       findGone.run();
       Activity activity = context.current();
       recordWriter.record(context, activity, RecordKind.DEAD_LETTER, message, received(id), bits);

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.RunningTests;
 import io.causeline.agent.ProbeRunner;
 import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
@@ -64,6 +65,16 @@ public final class SystemHooks {
     @OnMethodEnter
     public static void enter() {
       Departure.noteSignal();
+    }
+  }
+
+  @Hook(in = "actor.ActorSystemImpl", method = "terminate")
+  public static final class SystemEnds {
+    @OnMethodEnter
+    public static void enter() {
+      if (!ProbeRunner.isProbing()) {
+        RunningTests.endSystem();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
@@ -43,7 +44,7 @@ public final class DeadLetters {
     Object recipient = isDeadLetter(message) ? Reflect.call(message, "recipient") : reference;
     if (payload != null && isApplications(payload, frame)) {
       if (Stamps.hasNoPast(frame.record, frame.tick)) {
-        Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
+        Node.recorder().root(frame.context, ThreadNames.current(), payload);
         frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
       }
       // A notice that the application has made names a recipient that nobody tried.

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
@@ -62,7 +63,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   private final @Nullable Object entity;
 
   /** The name of the thread that spawned it, for a spawn that has no past. */
-  final String spawner = Thread.currentThread().getName();
+  final String spawner = ThreadNames.current();
 
   private long spawnRecord;
   private long spawnTick;

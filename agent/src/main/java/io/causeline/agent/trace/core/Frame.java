@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.ThreadNames;
 import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
@@ -601,7 +602,7 @@ public final class Frame extends OwnCarrier {
     } else if (mode == Mode.STRAND || !onOwnStrand) {
       openStrand();
     } else if (rootName == null && mode == Mode.THREAD) {
-      Node.recorder().renameThread(context, Thread.currentThread().getName());
+      Node.recorder().renameThread(context, ThreadNames.current());
     }
     if (earlierRun != null) {
       recordEarlierRun(earlierRun);
@@ -648,14 +649,14 @@ public final class Frame extends OwnCarrier {
     if (mode == Mode.STRAND) {
       continuation.open();
       if (continuation.hasRunLong()) {
-        Node.recorder().overrun(context, Thread.currentThread().getName());
+        Node.recorder().overrun(context, ThreadNames.current());
         standIn = context.actor();
         mode = Mode.THREAD;
         onOwnStrand = true;
       }
     } else {
       saveContext();
-      String name = rootName == null ? Thread.currentThread().getName() : rootName;
+      String name = rootName == null ? ThreadNames.current() : rootName;
       Node.recorder().thread(context, name);
       onOwnStrand = true;
     }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;
@@ -86,7 +87,7 @@ public final class Completion {
   }
 
   private static Completion sendAnew(Frame frame, @Nullable Object result) {
-    String thread = Thread.currentThread().getName();
+    String thread = ThreadNames.current();
     if (frame.replying && frame.payload != null) {
       AskReply reply = AskReply.of(frame.payload, Stamps.hasNoPast(frame.record, frame.tick));
       return new Completion(

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.Continuation;
@@ -82,7 +83,7 @@ public final class GuavaFutures {
   public static void complete(Noted noted, boolean cancels) {
     Frames.current().top().continuation.beforeCompleting(noted);
     if (isCacheInUnsettledStep()) {
-      String thread = Thread.currentThread().getName();
+      String thread = ThreadNames.current();
       noted.causelineSwap(null, Frames.current().pastlessCompletion(thread));
     } else if (!(noted.causelineOutcome() instanceof Delegation)) {
       Frame frame = Frames.current().top();

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.recorder.ThreadNames;
 import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
@@ -70,7 +71,7 @@ public final class SetUp extends OwnCarrier {
         frame.continuation.bare
             ? frame.continuation.setUp().followsNoRead
             : !hasPast() || (frame.isRecorded() && frame.context.followsNoRead());
-    thread = Stamps.hasNoPast(record, tick) ? Thread.currentThread().getName() : "";
+    thread = Stamps.hasNoPast(record, tick) ? ThreadNames.current() : "";
   }
 
   /** For a send that an actor has made in its {@link Lane}. */
@@ -157,7 +158,7 @@ public final class SetUp extends OwnCarrier {
     }
     return frame.isOnOwnStrand()
         ? plain && Node.recorder().isFresh(frame.context, record)
-        : thread.equals(Thread.currentThread().getName());
+        : thread.equals(ThreadNames.current());
   }
 
   private static SetUp of(Frame frame, BuiltIn kind, boolean completes) {
