@@ -38,5 +38,7 @@ HTTP's and TCP's own stages are left nameless, since each request passes them an
 
 - That an element which is given out is the last one that was taken. A queue that is completed while it still holds elements ends when the last of them is pulled,
   and that push made it forget who had completed it. Eleven of the new cases failed, all those in which the stream was slower than its producer.
+- That a stage takes each element that it is offered. `drop` asks for the next without a look, so the dropped one was no cause of the end. The test's stage before it mostly
+  kept that element too, and so it failed only on a loaded machine. An element that is still on its connection when the next one or the end comes now counts as dropped.
 - That the end can be handed to the next stage when the outlet is closed. `take` may end for an element while the source's end still waits behind that.
   So the causes wait on the connection until the interpreter delivers the end.

@@ -167,6 +167,7 @@ final class ElementScenes(shared: Shared) {
   private def beforeEnd: Seq[(String, Stages)] = Seq(
     "buffered" -> flow.buffer(3, OverflowStrategy.backpressure).mapAsync(3)(later).grouped(2).map(_.flatten),
     "dropped" -> flow.mapAsyncUnordered(3)(later).grouped(2).map(_.flatten).drop(1).mapConcat(it => Seq.fill(it.size - 1)(it)),
+    "skipped" -> flow.drop(2),
     "async" -> flow.async.map(identity).async,
     "split" -> flow.groupBy(4, number(_) % 4).reduce(_ ++ _).mergeSubstreams.flatMapConcat(it => Source(List(it))))
 

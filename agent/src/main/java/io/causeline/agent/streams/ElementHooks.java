@@ -77,7 +77,7 @@ public final class ElementHooks {
         @This StreamPart interpreter, @Argument(0) StreamPart.Connection connection) {
       if (interpreter.causelineFollowed() != null
           && connection.causelineDownstream().causelineFollowed() instanceof StreamStage stage) {
-        stage.enterOnOffer(connection);
+        stage.enter();
       }
     }
 
@@ -138,7 +138,12 @@ public final class ElementHooks {
         causes = Element.push(element, causes);
       }
       if (causes != null) {
-        ((StreamPart) connections[inlets + outlet.causelineIndex()]).causelineFollowed(causes);
+        var connection = (StreamPart.Connection) connections[inlets + outlet.causelineIndex()];
+        if (connection.causelineFollowed() instanceof ElementCauses untaken
+            && connection.causelineDownstream().causelineFollowed() instanceof StreamStage next) {
+          next.skip(untaken);
+        }
+        connection.causelineFollowed(causes);
       }
     }
   }

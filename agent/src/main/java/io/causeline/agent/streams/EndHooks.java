@@ -41,7 +41,7 @@ public final class EndHooks {
     StreamPart logic = connection.causelineDownstream();
     if ((connection.causelineState() & (PUSHING | IN_CLOSED)) == 0
         && logic.causelineFollowed() instanceof StreamStage stage) {
-      stage.enterOnEnd(logic, end);
+      stage.enterOnEnd(logic, connection, end);
     }
   }
 

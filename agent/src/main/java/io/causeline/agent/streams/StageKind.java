@@ -28,9 +28,10 @@ enum StageKind {
   /** It passes elements and their end to another of the framework's streams. */
   FORWARDS("SubSink ActorGraphInterpreter.ActorOutputBoundary"),
   /** It passes elements on, or is a sink. What it does at its input's end comes of them all. */
-  CONCLUDES("GraphStages.TerminationWatcher ActorRefSinkStage HeadOptionStage TakeLastStage"),
-  /** The same for a sink that does not even take its elements. */
-  DISCARDS("GraphStages.IgnoreSink CountSink"),
+  CONCLUDES(
+      """
+      GraphStages.(TerminationWatcher|IgnoreSink) ActorRefSinkStage HeadOptionStage TakeLastStage
+      CountSink"""),
   /** It passes elements on, and then gives out one that is as a fixed source's. */
   APPENDS("SingleConcat"),
   /** It keeps its latest element, or the parts of that, until they are asked for. */
@@ -115,7 +116,7 @@ enum StageKind {
 
   /** Whether what it does at its input's end is known to have the causes of a {@link StreamEnd}. */
   boolean actsOnEnd() {
-    return this == CONCLUDES || this == DISCARDS || folds();
+    return this == CONCLUDES || folds();
   }
 
   /** Whether it is a source that ends for the element or the callback in hand. */

@@ -68,7 +68,12 @@ final class StreamEnd {
     return latestEnd == null ? all : actor.both(all, latestEnd);
   }
 
-  private void keep(@Nullable ElementCauses causes) {
+  /** For one of a few elements, such as an input's last. */
+  void keepAlways(ElementCauses causes) {
+    kept = actor.both(kept, causes);
+  }
+
+  void keep(@Nullable ElementCauses causes) {
     if (causes != null && causes != keptLast && (mayRecord || kept.isComplete())) {
       keptLast = causes;
       kept = mayRecord ? actor.both(kept, causes) : kept.andIfFew(causes);

@@ -109,17 +109,12 @@ public final class StreamStage {
     }
   }
 
-  /** The same where a connection offers it an element. */
-  public void enterOnOffer(StreamPart connection) {
-    enter();
-    if (kind == StageKind.DISCARDS) {
-      grab(connection);
-    }
-  }
-
   /** The same where one of its inputs has ended. */
-  void enterOnEnd(Object logic, ElementCauses causes) {
+  void enterOnEnd(Object logic, StreamPart input, ElementCauses causes) {
     enter();
+    if (input.causelineFollowed() instanceof ElementCauses untaken) {
+      end.keepAlways(untaken);
+    }
     end.addInputsEnd(causes);
     if (kind.actsOnEnd()
         || (kind == StageKind.FORWARDS && !StreamSources.hasOutsideSubscriber(logic))) {
@@ -195,6 +190,11 @@ public final class StreamStage {
     hasGrabbed = true;
     owesElement = true;
     takeNew(causes);
+  }
+
+  /** Notes that it has let an element go without taking it, as {@code drop} does. */
+  public void skip(ElementCauses causes) {
+    end.keep(causes);
   }
 
   private ElementCauses accumulate(ElementCauses more) {
