@@ -65,6 +65,7 @@ class GateTestsIT {
           add(2);
         }
 
+        @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
         @Test void addsMany() {
           add(3);
           add(500);

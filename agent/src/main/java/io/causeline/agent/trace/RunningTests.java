@@ -29,7 +29,15 @@ public final class RunningTests {
 
   private static final ThreadLocal<@Nullable Running> RUNNING = new ThreadLocal<>();
 
+  /** What the thread's maker was running. Only a thread that is made for one test may use it. */
+  private static final ThreadLocal<@Nullable Running> OF_MAKER = new InheritableThreadLocal<>();
+
   private RunningTests() {}
+
+  /** JUnit runs a test that has a time limit on a thread of its own. */
+  public static void goOnInNewThread() {
+    guarded(() -> use(OF_MAKER.get()));
+  }
 
   public static void beginOnPlatform(Object descriptor) {
     guarded(() -> begin(ofUniqueId(String.valueOf(descriptor))));
@@ -91,6 +99,7 @@ public final class RunningTests {
 
   private static void use(@Nullable Running next) {
     RUNNING.set(next);
+    OF_MAKER.set(next);
     String name = next == null || next.test == null ? null : next.test.thread();
     Node.recorder().nameThread(Frames.current().context, name);
   }

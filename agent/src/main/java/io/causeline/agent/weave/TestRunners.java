@@ -23,8 +23,22 @@ public final class TestRunners implements ClassFileTransformer {
   private static final String DESCRIPTOR = "Lorg/junit/platform/engine/TestDescriptor;";
   private static final String OF_OBJECT = "(Ljava/lang/Object;)V";
 
-  /** The start of a method's name and descriptor, and the code that goes before its own. */
-  private record Runner(String method, Consumer<MethodVisitor> begin) {}
+  /**
+   * A method that runs a test.
+   *
+   * @param method the start of its name and descriptor
+   * @param begin the code that goes before its own
+   * @param isWhole whether the test is over when it returns
+   */
+  private record Runner(String method, Consumer<MethodVisitor> begin, boolean isWhole) {
+    Runner(String method, Consumer<MethodVisitor> begin) {
+      this(method, begin, true);
+    }
+
+    static Runner inNewThread(String method) {
+      return new Runner(method, code -> call(code, "goOnInNewThread", "()V"), false);
+    }
+  }
 
   private static final Runner SCALA_TEST =
       new Runner(
@@ -52,6 +66,12 @@ public final class TestRunners implements ClassFileTransformer {
                 code.visitVarInsn(Opcodes.ALOAD, 2);
                 call(code, "beginInJUnit4", OF_OBJECT);
               }),
+          "org/junit/internal/runners/statements/FailOnTimeout$CallableStatement",
+          Runner.inNewThread("call()Ljava/lang/Throwable;"),
+          "org/junit/jupiter/api/AssertTimeoutPreemptively",
+          Runner.inNewThread("lambda$submitTask$"),
+          "org/junit/jupiter/api/timeout/PreemptiveTimeoutUtils",
+          Runner.inNewThread("lambda$submitTask$"),
           "org/scalatest/SuperEngine",
           SCALA_TEST,
           "org/scalatest/AsyncSuperEngine",
@@ -102,7 +122,7 @@ public final class TestRunners implements ClassFileTransformer {
         int access, String name, String descriptor, String signature, String[] thrown) {
       MethodVisitor out = super.visitMethod(access, name, descriptor, signature, thrown);
       if (!hasWhatItReads
-          || (access & Opcodes.ACC_STATIC) != 0
+          || (runner.isWhole && (access & Opcodes.ACC_STATIC) != 0)
           || !(name + descriptor).startsWith(runner.method)) {
         return out;
       }
@@ -115,7 +135,7 @@ public final class TestRunners implements ClassFileTransformer {
 
         @Override
         public void visitInsn(int opcode) {
-          if (opcode == Opcodes.RETURN || opcode == Opcodes.ARETURN) {
+          if (runner.isWhole && (opcode == Opcodes.RETURN || opcode == Opcodes.ARETURN)) {
             call(out, "end", "()V");
           }
           super.visitInsn(opcode);
