@@ -7,6 +7,8 @@ name. Two groups with the same text held the demo's four bugs.
 
 ## A send's line
 
+[Rewritten call sites](source-lines.md) have since replaced this.
+
 A stack walk takes microseconds, and a recorded message well under one. Only the last option was built, and none was timed apart.
 
 | Option | Against it |

@@ -20,7 +20,9 @@ RULES = """
 rule few { never Cart sends Added(quantity: q) where q > 100 }
 rule done { when Cart receives Order(id: i) must cause Cart receives Done(id: i) within 5s }
 """
-CUT_SHORT = ["NOT JUDGED: the end of CartSpec.A cart should begin a slow order cut short 1 window of done"]
+CUT_SHORT = [
+    "NOT JUDGED: the end of CartSpec.A cart should begin a slow order cut short 1 window of done"
+]
 BROKEN = [
     "FAILED: 3 violations",
     '  CartSpec.A cart should add <many> & "more" broke few',

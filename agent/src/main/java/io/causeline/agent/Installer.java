@@ -1,15 +1,15 @@
 package io.causeline.agent;
 
-import io.causeline.agent.trace.RunningTests;
-import io.causeline.agent.weave.TestRunners;
-import io.causeline.agent.weave.SendingCalls;
 import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.FailureSites;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.RunningTests;
 import io.causeline.agent.trace.Sends;
 import io.causeline.agent.trace.actors.OpenWrites;
 import io.causeline.agent.trace.core.DeferredRecord;
 import io.causeline.agent.trace.services.Call;
+import io.causeline.agent.weave.SendingCalls;
+import io.causeline.agent.weave.TestRunners;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.CallStamps;
 import io.causeline.recorder.Direct;

@@ -58,10 +58,15 @@ final class GateCommand implements Callable<Integer> {
       description = "Also fail on a name that no agent saw, such as a misspelt one under 'never'.")
   boolean strict;
 
-  @Option(names = "--allow-untriggered", description = "Pass a rule that the command never triggered.")
+  @Option(
+      names = "--allow-untriggered",
+      description = "Pass a rule that the command never triggered.")
   boolean allowsUntriggered;
 
-  @Option(names = "--junit-xml", paramLabel = "FILE", description = "Also write the result there, as JUnit's XML.")
+  @Option(
+      names = "--junit-xml",
+      paramLabel = "FILE",
+      description = "Also write the result there, as JUnit's XML.")
   @Nullable Path xml;
 
   @Mixin ClasspathOption classpath;
@@ -123,7 +128,8 @@ final class GateCommand implements Callable<Integer> {
     Out.paragraph(StatusText.ofNodesAndRules(status));
     List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog(), client.classNames());
     CheckedRules.warn(unseen);
-    List<String> failures = new ArrayList<>(GateResult.failures(exit, wait, gaps, allowsUntriggered));
+    List<String> failures =
+        new ArrayList<>(GateResult.failures(exit, wait, gaps, allowsUntriggered));
     long unheard = jvms.withActors() - status.nodes().size();
     if (unheard > 0) {
       failures.add(Text.count(unheard, "JVM") + " with an actor system never reached the monitor");
@@ -154,19 +160,24 @@ final class GateCommand implements Callable<Integer> {
   }
 
   private int conclude(Status status, GateViolations violations, List<String> failures) {
-    violations.cutShort.forEach((culprit, tally) -> Out.line("NOT JUDGED: " + GateResult.cutShort(culprit, tally)));
+    violations.cutShort.forEach(
+        (culprit, tally) -> Out.line("NOT JUDGED: " + GateResult.cutShort(culprit, tally)));
     long broken = status.reports() - violations.countCutShort();
     if (broken > 0) {
       Out.line("FAILED: " + Text.count(broken, "violation"));
     }
     if (violations.broken.keySet().stream().anyMatch(it -> !it.tests().isEmpty())) {
-      violations.broken.forEach((culprit, tally) -> Out.line("  " + GateResult.broke(culprit, tally)));
+      violations.broken.forEach(
+          (culprit, tally) -> Out.line("  " + GateResult.broke(culprit, tally)));
     }
     failures.forEach(failure -> Out.line("FAILED: " + failure));
     if (broken > 0 || !violations.broken.isEmpty() || !failures.isEmpty()) {
       return Exit.FAILED;
     }
-    Out.line(allowsUntriggered || !violations.cutShort.isEmpty() ? "PASSED: no rule was broken" : "PASSED: every rule held, and each but a 'never' was triggered");
+    Out.line(
+        allowsUntriggered || !violations.cutShort.isEmpty()
+            ? "PASSED: no rule was broken"
+            : "PASSED: every rule held, and each but a 'never' was triggered");
     return Exit.OK;
   }
 

@@ -1,14 +1,14 @@
 package io.causeline.cli;
 
-import java.util.stream.Collectors;
-import io.causeline.cli.GateViolations.Tally;
-import io.causeline.cli.GateViolations.Culprit;
 import io.causeline.api.Status;
+import io.causeline.cli.GateViolations.Culprit;
+import io.causeline.cli.GateViolations.Tally;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Judges a run from the cluster's status. Whatever is not known to have held is a failure. */
 final class GateResult {
@@ -39,7 +39,9 @@ final class GateResult {
     }
     for (Status.Rule rule : status.rules()) {
       long open = rule.counts().open();
-      if (rule.counts().triggers() == 0 && !allowsUntriggered && !status.neverRules().contains(rule.name())) {
+      if (rule.counts().triggers() == 0
+          && !allowsUntriggered
+          && !status.neverRules().contains(rule.name())) {
         failures.add("rule " + rule.name() + " was never triggered");
       } else if (open > 0) {
         failures.add(
@@ -52,15 +54,22 @@ final class GateResult {
 
   static String broke(Culprit culprit, Tally tally) {
     String who = culprit.tests().isEmpty() ? "no known test" : testsOf(culprit);
-    return who + " broke " + culprit.rule() + (tally.count() == 1 ? "" : " " + tally.count() + " times");
+    return who
+        + " broke "
+        + culprit.rule()
+        + (tally.count() == 1 ? "" : " " + tally.count() + " times");
   }
 
   static String cutShort(Culprit culprit, Tally tally) {
-    return "the end of %s cut short %s of %s".formatted(testsOf(culprit), Text.count(tally.count(), "window"), culprit.rule());
+    return "the end of %s cut short %s of %s"
+        .formatted(testsOf(culprit), Text.count(tally.count(), "window"), culprit.rule());
   }
 
   private static String testsOf(Culprit culprit) {
-    return Text.safe(culprit.tests().stream().map(Object::toString).collect(Collectors.joining(" together with ")));
+    return Text.safe(
+        culprit.tests().stream()
+            .map(Object::toString)
+            .collect(Collectors.joining(" together with ")));
   }
 
   /** A later JVM of the run may bring a rule's class. If none does, that rule keeps an open gap. */

@@ -79,7 +79,9 @@ final class GateViolations {
       TestName test = TestName.ofThread(event.thread());
       if (test != null) {
         tests.add(test);
-      } else if (event.thread() == null || event.continuation() || event.kind() != Event.Kind.SEND) {
+      } else if (event.thread() == null
+          || event.continuation()
+          || event.kind() != Event.Kind.SEND) {
         open.addAll(causesOf(event, into.getOrDefault(event.id(), List.of()), events));
       }
     }
@@ -94,7 +96,9 @@ final class GateViolations {
   /** A chain also links an actor's earlier steps, which cause nothing in this one. */
   private static List<String> causesOf(Event event, List<Link> links, Map<String, Event> events) {
     List<String> causes = new ArrayList<>();
-    links.stream().filter(it -> it.kind() == Link.Kind.MESSAGE).forEach(it -> causes.add(it.from()));
+    links.stream()
+        .filter(it -> it.kind() == Link.Kind.MESSAGE)
+        .forEach(it -> causes.add(it.from()));
     if (causes.isEmpty() || event.continuation()) {
       List<Event> earlier =
           links.stream()
@@ -134,9 +138,14 @@ final class GateViolations {
             .collect(Collectors.toSet());
     return !processes.isEmpty()
         && awaitsEvent(report)
-        && (report.events().stream().anyMatch(it -> it.kind() == Event.Kind.STOP && Times.micros(it.time()) > begun)
+        && (report.events().stream()
+                .anyMatch(it -> it.kind() == Event.Kind.STOP && Times.micros(it.time()) > begun)
             || inTime.stream()
-                .anyMatch(it -> it.test() == null && it.micros() >= begun && processes.contains(it.process())));
+                .anyMatch(
+                    it ->
+                        it.test() == null
+                            && it.micros() >= begun
+                            && processes.contains(it.process())));
   }
 
   /** One that came too late has shown that the window was too short. */

@@ -29,9 +29,11 @@ final class GateXml {
     violations.broken.forEach((culprit, tally) -> add(culprit, tally, "failure"));
     violations.cutShort.forEach((culprit, tally) -> add(culprit, tally, "skipped"));
     for (Status.Rule rule : status.rules()) {
-      if (!has(violations.broken, rule.name()) && rule.counts().unchecked() + rule.counts().open() == 0) {
+      if (!has(violations.broken, rule.name())
+          && rule.counts().unchecked() + rule.counts().open() == 0) {
         boolean held = rule.counts().held() > 0 || status.neverRules().contains(rule.name());
-        cases.add(new Case(OWN_CLASS, rule.name(), held ? "" : "skipped", "it judged no trigger", ""));
+        cases.add(
+            new Case(OWN_CLASS, rule.name(), held ? "" : "skipped", "it judged no trigger", ""));
       }
     }
     failures.forEach(failure -> cases.add(new Case(OWN_CLASS, failure, "failure", failure, "")));

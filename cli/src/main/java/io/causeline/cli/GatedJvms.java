@@ -1,17 +1,17 @@
 package io.causeline.cli;
 
-import java.util.Objects;
-import java.nio.charset.StandardCharsets;
-import io.causeline.wire.TestEnd;
 import io.causeline.wire.GateRoll;
+import io.causeline.wire.TestEnd;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -127,7 +127,11 @@ final class GatedJvms {
 
   /** When tests and actor systems have ended. */
   List<TestEnd> ends() throws IOException {
-    return new String(Files.readAllBytes(ends), StandardCharsets.UTF_8).lines().map(TestEnd::parse).filter(Objects::nonNull).toList();
+    return new String(Files.readAllBytes(ends), StandardCharsets.UTF_8)
+        .lines()
+        .map(TestEnd::parse)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The command's processes that still run. Any of them may yet start an actor system. */

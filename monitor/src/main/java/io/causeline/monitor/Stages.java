@@ -144,7 +144,9 @@ public final class Stages {
             marks,
             this::holdForAgent,
             queues.apply(HeapPool.Use.RELAYED_BATCHES));
-    intake = new Intake(around, machine.exchangeThread(), machine.compilerThread(), rulebook, relay, marks);
+    intake =
+        new Intake(
+            around, machine.exchangeThread(), machine.compilerThread(), rulebook, relay, marks);
     fetcher = new Fetcher(around, store, marks, assigned);
     refill = new Refill(around, store, fetcher, assigned, this::keepsUp);
     fetchServer = new FetchServer(around, store, intake, machine.readerThread());

@@ -1,8 +1,5 @@
 package io.causeline.recorder;
 
-import java.util.Set;
-import java.util.List;
-import io.causeline.wire.ForkedSend;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.causeline.recorder.fields.AppliedPlan;
@@ -11,7 +8,10 @@ import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.SharedClock;
+import io.causeline.wire.ForkedSend;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;

@@ -1,7 +1,5 @@
 package io.causeline.recorder;
 
-import java.util.Set;
-import io.causeline.wire.ForkedSend;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
@@ -21,6 +19,7 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.Ties;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.ForkedSend;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
@@ -29,6 +28,7 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.TypeNames;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -270,11 +270,21 @@ public final class RecordWriter {
     int site = message instanceof BuiltIn ? Sites.NONE : context.takeSite();
     if (root || reading.watched()) {
       RecordKind kind = root ? RecordKind.ROOT : RecordKind.SEND;
-      write(node, context, activity, actor, kind, reading.at(site), message, activity.head, Stamp.OWN);
+      write(
+          node,
+          context,
+          activity,
+          actor,
+          kind,
+          reading.at(site),
+          message,
+          activity.head,
+          Stamp.OWN);
     } else {
       Reading line = asideBefore(node, reading, site);
       if (line != null) {
-        write(node, context, activity, actor, RecordKind.ASIDE, line, null, activity.head, Stamp.OWN);
+        write(
+            node, context, activity, actor, RecordKind.ASIDE, line, null, activity.head, Stamp.OWN);
       }
       activity.sends++;
     }
@@ -284,7 +294,9 @@ public final class RecordWriter {
   /** The aside that gives a send with no record its line, if it is to have one. */
   @ForceInline
   @Nullable Reading asideBefore(Registration node, Reading send, int site) {
-    return site == Sites.NONE ? null : send.sources().asideAt(site, node.clock().notEarlierThan(), forks);
+    return site == Sites.NONE
+        ? null
+        : send.sources().asideAt(site, node.clock().notEarlierThan(), forks);
   }
 
   /** Whether a rule names this event. */
@@ -330,7 +342,13 @@ public final class RecordWriter {
   }
 
   /** Records what is persisted or left unhandled, as a send that nobody receives. */
-  long note(Context context, Activity activity, ActorState actor, EventKind event, Object message, int site) {
+  long note(
+      Context context,
+      Activity activity,
+      ActorState actor,
+      EventKind event,
+      Object message,
+      int site) {
     Recording current = recordingOrMiss();
     if (current == null) {
       return Stamp.UNKNOWN;

@@ -391,9 +391,7 @@ public final class Recorder implements AutoCloseable {
 
   private ActorState actorOfStrand(@Nullable ActorState owner, boolean followsNoRead) {
     ActorState actor =
-        giverOf(owner) != null
-            ? requireNonNull(owner)
-            : unreadThread(ThreadNames.current());
+        giverOf(owner) != null ? requireNonNull(owner) : unreadThread(ThreadNames.current());
     return followsNoRead ? actor : ThreadState.afterRead(actor);
   }
 

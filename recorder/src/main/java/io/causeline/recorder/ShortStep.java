@@ -171,7 +171,8 @@ public abstract class ShortStep {
    */
   @ForceInline
   @SuppressWarnings("ReferenceEquality") // Each plan comes with a new registration.
-  protected final boolean send(Recorder recorder, ActorState actor, Object message, Object way, int site) {
+  protected final boolean send(
+      Recorder recorder, ActorState actor, Object message, Object way, int site) {
     Reading reading = (Reading) way;
     RecordWriter recordWriter = recorder.recordWriter;
     Recording current = recordWriter.recording();

@@ -14,7 +14,8 @@ public record TestEnd(long process, long micros, @Nullable TestName test) {
   /** The file's name is that of the {@link GateRoll}, with this after it. */
   public static final String SUFFIX = "-ends";
 
-  private static final Pattern LINE = Pattern.compile("(\\d{1,18}) (\\d{1,18}) (.*)", Pattern.DOTALL);
+  private static final Pattern LINE =
+      Pattern.compile("(\\d{1,18}) (\\d{1,18}) (.*)", Pattern.DOTALL);
 
   /** Null for a line that was cut off. */
   public static @Nullable TestEnd parse(String line) {

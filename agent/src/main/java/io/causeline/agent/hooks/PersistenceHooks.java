@@ -1,8 +1,7 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.recorder.Sites;
-import io.causeline.agent.trace.CallSites.Sited;
 import io.causeline.agent.trace.CallSites;
+import io.causeline.agent.trace.CallSites.Sited;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
@@ -21,6 +20,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Sites;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,7 +212,15 @@ public final class PersistenceHooks {
 
   /** What writes or replies later keeps the line that has asked for it. */
   @Hook(
-      in = {CALLBACK, ASYNC_CALLBACK, EVENTS + "Persist", EVENTS + "PersistAll", EVENTS + "Callback", STATE + "Persist", STATE + "Callback"},
+      in = {
+        CALLBACK,
+        ASYNC_CALLBACK,
+        EVENTS + "Persist",
+        EVENTS + "PersistAll",
+        EVENTS + "Callback",
+        STATE + "Persist",
+        STATE + "Callback"
+      },
       method = Hook.CONSTRUCTOR)
   public static final class KeepLine {
     @OnMethodExit
@@ -222,7 +230,9 @@ public final class PersistenceHooks {
   }
 
   /** The function that sends a reply is about to run. */
-  @Hook(in = {EVENTS + "Callback", STATE + "Callback"}, method = "sideEffect")
+  @Hook(
+      in = {EVENTS + "Callback", STATE + "Callback"},
+      method = "sideEffect")
   public static final class Reply {
     @OnMethodExit
     public static void exit(@This Sited reply) {

@@ -1,11 +1,11 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.RunningTests;
 import io.causeline.agent.ProbeRunner;
 import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.RunningTests;
 import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.agent.trace.tasks.Ticks;
 import io.causeline.agent.weave.Advice.Argument;

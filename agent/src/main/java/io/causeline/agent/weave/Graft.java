@@ -1,7 +1,7 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.streams.StreamPart;
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Parcel;

@@ -484,12 +484,13 @@ public final class ChainBuilder {
     String id = idOf(record.id, index);
     return events
         .computeIfAbsent(
-            id, unused -> {
-  Event event = describe(id, record, kind, message);
-  // An aside may give its line to the send that comes right after it.
-  boolean isNext = index == 1 && record.kind() == RecordKind.ASIDE;
-  return new Placed(isNext ? located(event, record) : event, record, index);
-})
+            id,
+            unused -> {
+              Event event = describe(id, record, kind, message);
+              // An aside may give its line to the send that comes right after it.
+              boolean isNext = index == 1 && record.kind() == RecordKind.ASIDE;
+              return new Placed(isNext ? located(event, record) : event, record, index);
+            })
         .event();
   }
 
@@ -561,7 +562,9 @@ public final class ChainBuilder {
   /** A record of an older agent may have only the lines of other events, which are left out. */
   private static Event located(Event event, Vertex record) {
     Shape shape = record.type.shape;
-    return shape != null && shape.source().exact() ? event.from(shape.source().lines().get(0), List.of()) : event;
+    return shape != null && shape.source().exact()
+        ? event.from(shape.source().lines().get(0), List.of())
+        : event;
   }
 
   private static @Nullable Trace traceOf(RecordType type, @Nullable Object[] values) {

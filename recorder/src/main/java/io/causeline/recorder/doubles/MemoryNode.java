@@ -1,7 +1,5 @@
 package io.causeline.recorder.doubles;
 
-import io.causeline.wire.ForkedSend;
-import java.util.List;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.RecordWriter;
@@ -13,8 +11,10 @@ import io.causeline.recorder.ring.Yielding;
 import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.ForkedSend;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 

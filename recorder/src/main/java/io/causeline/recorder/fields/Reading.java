@@ -1,10 +1,10 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Sites;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.JournalState;
 import io.causeline.recorder.Marked;
 import io.causeline.recorder.ShortStep;
+import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Payload;

@@ -1,6 +1,5 @@
 package io.causeline.recorder.launch;
 
-import io.causeline.wire.ForkedSend;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.function.Predicate.not;
@@ -22,6 +21,7 @@ import io.causeline.recorder.shipper.Sender;
 import io.causeline.recorder.shipper.Shipper;
 import io.causeline.recorder.shipper.recovery.RingFolders;
 import io.causeline.recorder.shipper.spool.Spool;
+import io.causeline.wire.ForkedSend;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -219,7 +219,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
         } else if (line.startsWith(Shipper.MEMBERS)) {
           members = line.substring(Shipper.MEMBERS.length());
         } else if (line.startsWith(Shipper.FORKS)) {
-          follower.forksAre(ForkedSend.decode(Base64.getDecoder().decode(line.substring(Shipper.FORKS.length()))));
+          follower.forksAre(
+              ForkedSend.decode(
+                  Base64.getDecoder().decode(line.substring(Shipper.FORKS.length()))));
         } else if (line.equals(Shipper.UNASSIGN)) {
           follower.unassign();
           worked = true;

@@ -1,10 +1,10 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.wire.ForkedSend;
 import io.causeline.recorder.Registration;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.ForkedSend;
 import java.util.List;
 
 /**

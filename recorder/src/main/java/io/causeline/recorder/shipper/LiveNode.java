@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.wire.ForkedSend;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.Application;
@@ -31,6 +30,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.DatedPlan;
 import io.causeline.wire.Deploy;
+import io.causeline.wire.ForkedSend;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.AgentMessage;

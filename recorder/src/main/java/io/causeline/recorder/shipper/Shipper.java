@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.wire.ForkedSend;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
@@ -13,6 +12,7 @@ import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.shipper.recovery.RingFolders;
 import io.causeline.wire.Deploy;
+import io.causeline.wire.ForkedSend;
 import io.causeline.wire.Release;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

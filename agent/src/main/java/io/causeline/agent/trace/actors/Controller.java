@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -17,6 +16,7 @@ import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.Sites;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +117,8 @@ public final class Controller {
     controller.send(frame, BuiltIn.REQUEST, call);
     long turn = frame.stack.newTurn(false);
     return Continuation.begin(
-        new SetUp(BuiltIn.REQUEST, call.record, call.tick, turn, controller.traced, null, Sites.NONE));
+        new SetUp(
+            BuiltIn.REQUEST, call.record, call.tick, turn, controller.traced, null, Sites.NONE));
   }
 
   private static @Nullable Controller running() {

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
@@ -11,6 +10,7 @@ import io.causeline.agent.trace.core.Activation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.ThreadNames;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;

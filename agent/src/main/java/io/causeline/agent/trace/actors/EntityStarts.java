@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
@@ -13,6 +12,7 @@ import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Folds;
 import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Sites;
 import java.util.HashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,8 @@ public final class EntityStarts {
     }
     shard.describeAsFrameworks();
     long turn = starting.stack.newTurn(false);
-    return Continuation.begin(new SetUp(BuiltIn.REQUEST, record, tick, turn, shard, null, Sites.NONE));
+    return Continuation.begin(
+        new SetUp(BuiltIn.REQUEST, record, tick, turn, shard, null, Sites.NONE));
   }
 
   /** Leaves the factory, and gives its past to the frame that spawns the entity. */

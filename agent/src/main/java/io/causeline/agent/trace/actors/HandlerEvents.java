@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
@@ -10,6 +9,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.core.PersistenceLane;
+import io.causeline.recorder.Sites;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WriteOutcome;
@@ -68,7 +68,8 @@ public final class HandlerEvents {
         traced.journal.confirm();
         continue;
       }
-      long record = persisted(Frames.current().top(), event, number, events.size() == 1, traced.writingSite);
+      long record =
+          persisted(Frames.current().top(), event, number, events.size() == 1, traced.writingSite);
       if (record != Stamp.NONE) {
         records = records == null ? new ArrayList<>(events.size()) : records;
         records.add(record);
@@ -135,7 +136,8 @@ public final class HandlerEvents {
   }
 
   /** Returns the event's record, or {@link Stamp#NONE} if no rule names it. */
-  private static long persisted(Frame frame, Object event, long number, boolean hasOwnCallback, int site) {
+  private static long persisted(
+      Frame frame, Object event, long number, boolean hasOwnCallback, int site) {
     long record = note(frame, EventKind.PERSIST, event, site);
     if (record != Stamp.NONE && hasOwnCallback) {
       Node.recorder().followPersists(frame.context, record);

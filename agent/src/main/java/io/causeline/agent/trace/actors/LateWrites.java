@@ -62,7 +62,11 @@ public final class LateWrites {
       Object event = Reflect.call(callback, "evt");
       if (((Carrier) callback).causelinePayload() != DEFERRED
           && Node.recorder().watchesWrite(traced, HandlerEvents.untagged(event))) {
-        writes.add(new Write(event, setUp(frame, traced, (Carrier) callback), ((CallSites.Sited) callback).causelineSite()));
+        writes.add(
+            new Write(
+                event,
+                setUp(frame, traced, (Carrier) callback),
+                ((CallSites.Sited) callback).causelineSite()));
       }
     }
     if (!writes.isEmpty()) {
@@ -140,6 +144,7 @@ public final class LateWrites {
   private static void record(TracedActor traced, Write write) {
     Context context = new Context();
     Node.recorder().strand(context, traced, BuiltIn.CALLBACK, write.asked.record, write.asked.tick);
-    Node.recorder().note(context, EventKind.PERSIST, HandlerEvents.untagged(write.event), write.site);
+    Node.recorder()
+        .note(context, EventKind.PERSIST, HandlerEvents.untagged(write.event), write.site);
   }
 }

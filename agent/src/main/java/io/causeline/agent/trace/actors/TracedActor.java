@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
@@ -14,6 +13,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.Act;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.ThreadNames;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.LossCause;
 import java.net.URLDecoder;

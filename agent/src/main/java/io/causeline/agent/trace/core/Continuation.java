@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
@@ -22,6 +21,7 @@ import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.Sites;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;

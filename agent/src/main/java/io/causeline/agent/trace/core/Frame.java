@@ -1,7 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.recorder.ThreadNames;
-import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -23,6 +21,8 @@ import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.Sites;
+import io.causeline.recorder.ThreadNames;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.EventKind;

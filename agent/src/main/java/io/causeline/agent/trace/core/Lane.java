@@ -1,9 +1,8 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.recorder.Sites;
-import io.causeline.agent.trace.CallSites;
 import static java.util.Objects.requireNonNull;
 
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
@@ -22,6 +21,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Privileged;
 import io.causeline.recorder.ShortStep;
+import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Hold;
@@ -304,7 +304,14 @@ public abstract class Lane extends ShortStep {
   @DontInline
   private @Nullable SetUp setUpInActor(BuiltIn kind) {
     return sendsBuiltIn(kind)
-        ? new SetUp(kind, sentId(), sentBits(), turn(), actor(), timerMessage, CallSites.ofLater(context.site))
+        ? new SetUp(
+            kind,
+            sentId(),
+            sentBits(),
+            turn(),
+            actor(),
+            timerMessage,
+            CallSites.ofLater(context.site))
         : null;
   }
 

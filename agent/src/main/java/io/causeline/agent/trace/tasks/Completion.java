@@ -1,10 +1,10 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.ThreadNames;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import java.util.function.Function;

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.recorder.ThreadNames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.Continuation;
@@ -8,6 +7,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Privileged;
+import io.causeline.recorder.ThreadNames;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,5 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.recorder.ThreadNames;
-import io.causeline.recorder.Sites;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
@@ -15,6 +13,8 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Sites;
+import io.causeline.recorder.ThreadNames;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -57,7 +57,8 @@ public final class SetUp extends OwnCarrier {
       @Nullable OwnCarrier relayed,
       @Nullable Object timerMessage,
       Object @Nullable [] zipped,
-      boolean completes, int site) {}
+      boolean completes,
+      int site) {}
 
   private SetUp(Frame frame, BuiltIn kind, @Nullable Extras extras) {
     this.kind = kind;
@@ -81,13 +82,17 @@ public final class SetUp extends OwnCarrier {
       long tick,
       long turn,
       TracedActor owner,
-      @Nullable Object timerMessage, int site) {
+      @Nullable Object timerMessage,
+      int site) {
     this.kind = kind;
     this.turn = turn;
     this.owner = owner;
     followsNoRead = true;
     causelineCarry(record, tick, kind);
-    extras = timerMessage == null && site == Sites.NONE ? null : new Extras(null, timerMessage, null, false, site);
+    extras =
+        timerMessage == null && site == Sites.NONE
+            ? null
+            : new Extras(null, timerMessage, null, false, site);
     plain = Stamps.isPlainSend(record, tick);
     thread = "";
   }
@@ -165,7 +170,11 @@ public final class SetUp extends OwnCarrier {
     frame.continuation.beforeHandingOn();
     OwnCarrier relayed = frame.mode == Mode.FRAMEWORK ? relayedBy(frame) : null;
     int site = CallSites.ofLater(frame.context.site);
-    if (completes || site != Sites.NONE || relayed != null || frame.timerMessage != null || frame.zipped != null) {
+    if (completes
+        || site != Sites.NONE
+        || relayed != null
+        || frame.timerMessage != null
+        || frame.zipped != null) {
       return new SetUp(
           frame, kind, new Extras(relayed, frame.timerMessage, frame.zipped, completes, site));
     }
