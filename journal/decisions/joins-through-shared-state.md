@@ -32,9 +32,20 @@ No operator is named, and so no release can lack a hook.
 
 **What it costs.** A correct flow whose order passes only through such a join is a gap, where it was a false report. The end of a Reactor `flatMap` over more than 32 sources from different turns, into `collectList` or `reduce`, has an unknown past beside its known one.
 
+It also slows these libraries, and no other code. Nanoseconds an element inside an actor's step, for pipelines of 1,000 elements that do no work; the best of 12 rounds, in one JVM each, on three cores of a busy machine:
+
+| Pipeline | No agent | First version | Now |
+|---|---|---|---|
+| Reactor: `range`, `map`, `filter` | 24, 29 | 22 | 45 |
+| Reactor: `flatMap` | 228, 278 | 2,093 | 795 |
+| RxJava 3: `flatMap` | 157, 149 | 1,529 | 847 |
+| RxJava 3: `zip` | 66, 72 | 589 | 212 |
+
+The first version made a list and read the clock for each new object, and kept the libraries' queues in a weak table. Now an object holds only its maker's shared visit until somebody else writes.
+
 **What has no fix.** An arbitrary library can join through shared memory, and so can the application. Take two runs in which one task sends an ack and writes a field, and another later reads a field and sends a release.
 In one run it is the same field and the release waited for it; in the other it is a counter of metrics. The messages and futures are the same, and the verdicts differ.
 To weave every class in this way would tell them apart only by calling both unknown, and then a logger, a metric or a cache would put nearly every verdict under a gap.
 So the list of libraries is stated, and the rest stays among [the assumptions](../../docs/promises.md#assumptions). So do the tasks of Netty's event loops, on which Vert.x's contexts run.
 
-**Tests.** `JoinScenes` in `OrderIT`; `lab/finds/run join-loses-its-first-source pipeline-with-no-join-is-unchecked`.
+**Tests.** `JoinScenes` in `OrderIT`, 26 of whose claims fail without the weaving, and on older and newer releases in `agent/releases`; `lab/finds/run join-loses-its-first-source pipeline-with-no-join-is-unchecked`.

@@ -54,6 +54,19 @@ public final class DryRun {
               "remote.artery.Association", "Artery",
               "stream.Materializer", "streams"));
 
+  /** A class of each library whose joins give an unknown past. */
+  private static final Map<String, String> JOINING =
+      new TreeMap<>(
+          Map.of(
+              "rx.Observable", "RxJava 1",
+              "io.reactivex.Flowable", "RxJava 2",
+              "io.reactivex.rxjava3.core.Flowable", "RxJava 3",
+              "io.smallrye.mutiny.Uni", "Mutiny",
+              "io.vertx.core.Future", "Vert.x",
+              "monix.execution.Scheduler", "Monix",
+              "cats.effect.ContextShift", "cats-effect 2",
+              "zio.ZManaged", "ZIO 1"));
+
   private DryRun() {}
 
   public static void main(String[] arguments) throws IOException, ReflectiveOperationException {
@@ -193,6 +206,13 @@ public final class DryRun {
     if (has("kotlinx.coroutines.Job")) {
       System.out.println("Kotlin's coroutines: order through them is unknown");
     }
+    JOINING.forEach(
+        (type, name) -> {
+          if (has(type)) {
+            System.out.println(
+                name + ": its tasks are recorded, and order through its joins is unknown");
+          }
+        });
     if (has("io.grpc.internal.ClientCallImpl")) {
       describe("grpc-java", Library.GRPC);
     }

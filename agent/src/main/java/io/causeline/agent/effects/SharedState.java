@@ -20,16 +20,21 @@ import org.jspecify.annotations.Nullable;
  * SharedAccesses} puts these calls in.
  */
 public final class SharedState {
-  /** For the objects that have no room for their writes, such as the JDK's. */
-  private static final IdentityTable<Writes> OTHERS = new IdentityTable<>();
+  /** For the objects that have no room for a note, such as the JDK's. */
+  private static final IdentityTable<Object> OTHERS = new IdentityTable<>();
+
+  private static final Object FIRST_WRITE = new Object();
 
   private SharedState() {}
 
-  /** A library's object, to which the weaver has added room for its writes. */
+  /**
+   * A library's object, to which the weaver has added room for a note. That is its maker's {@link
+   * Visit} or null, until a write leaves more.
+   */
   public interface Shared {
     @Nullable Object causelineWrites();
 
-    void causelineWrites(Object writes);
+    void causelineWrites(Object note);
   }
 
   @SuppressWarnings("serial") // Its field is transient.
@@ -37,19 +42,22 @@ public final class SharedState {
     /** Whoever has the object comes after its making, or got it by a way that is not seen. */
     final @Nullable Visit maker;
 
-    Writes(@Nullable Visit maker) {
-      this.maker = maker;
+    Writes(@Nullable Object maker) {
+      this.maker = (Visit) maker;
     }
   }
 
   public static void made(Object state) {
     try {
       Frame frame = Frames.isThreadIdle() ? null : Frames.current().top();
-      Visit maker = frame != null && frame.isRecorded() ? frame.doubts().own() : null;
+      if (frame == null || !frame.isRecorded()) {
+        return;
+      }
+      Visit maker = frame.doubts().own();
       if (state instanceof Shared shared) {
-        shared.causelineWrites(new Writes(maker));
-      } else if (maker != null) {
-        OTHERS.update(state, unused -> new Writes(maker));
+        shared.causelineWrites(maker);
+      } else {
+        OTHERS.update(state, unused -> maker);
       }
     } catch (Throwable failure) {
       Node.hookFailed(failure);
@@ -72,11 +80,11 @@ public final class SharedState {
     if (frame.isFrameworks() || !frame.hasPast()) {
       return;
     }
-    Writes writes = writesOf(state);
-    if (writes == null) {
-      writes =
-          Objects.requireNonNull(OTHERS.update(state, old -> old == null ? new Writes(null) : old));
+    Object note = noteOf(state);
+    if (!(note instanceof Writes) && frame.doubts().write(null, (Visit) note) == null) {
+      return;
     }
+    Writes writes = note instanceof Writes known ? known : beginWrites(state);
     Visit before;
     Visit after;
     do {
@@ -85,13 +93,29 @@ public final class SharedState {
     } while (after != before && !writes.compareAndSet(before, after));
   }
 
+  private static Writes beginWrites(Object state) {
+    if (!(state instanceof Shared shared)) {
+      return (Writes) Objects.requireNonNull(OTHERS.update(state, SharedState::asWrites));
+    }
+    synchronized (FIRST_WRITE) {
+      Writes writes = asWrites(shared.causelineWrites());
+      shared.causelineWrites(writes);
+      return writes;
+    }
+  }
+
+  private static Writes asWrites(@Nullable Object note) {
+    return note instanceof Writes writes ? writes : new Writes(note);
+  }
+
   /** Call it after the read. */
   public static void read(@Nullable Object state) {
     try {
-      Writes writes = state == null ? null : writesOf(state);
-      Visit visits = writes == null ? null : writes.get();
-      if (visits != null && Frames.current().top().isRecorded()) {
-        Frames.current().top().doubts().read(visits);
+      if (state != null && noteOf(state) instanceof Writes writes) {
+        Frame frame = Frames.current().top();
+        if (frame.isRecorded()) {
+          frame.doubts().read(writes.get());
+        }
       }
     } catch (Throwable failure) {
       Node.hookFailed(failure);
@@ -107,7 +131,7 @@ public final class SharedState {
   public static void awaited(@Nullable Object latch) {
     read(latch);
     try {
-      if (!Frames.isThreadIdle() && Frames.current().top().hasDoubts()) {
+      if (Frames.withLane().hasDoubted && Frames.current().top().hasDoubts()) {
         Frames.current().top().open();
       }
     } catch (Throwable failure) {
@@ -115,9 +139,8 @@ public final class SharedState {
     }
   }
 
-  private static @Nullable Writes writesOf(Object state) {
-    Object own = state instanceof Shared shared ? shared.causelineWrites() : null;
-    return own != null ? (Writes) own : OTHERS.get(state);
+  private static @Nullable Object noteOf(Object state) {
+    return state instanceof Shared shared ? shared.causelineWrites() : OTHERS.get(state);
   }
 
   /**
@@ -129,12 +152,12 @@ public final class SharedState {
   public static final class Signal {
     @OnMethodEnter
     public static @Nullable Visit enter() {
-      return Frames.isThreadIdle() ? null : Frames.current().top().doubts().pending();
+      return Frames.withLane().hasDoubted ? Frames.current().top().doubts().pending() : null;
     }
 
     @OnMethodExit(onThrow = true)
     public static void exit(@Enter @Nullable Visit pending) {
-      if (!Frames.isThreadIdle() && Frames.current().top().hasDoubts()) {
+      if (Frames.withLane().hasDoubted && Frames.current().top().hasDoubts()) {
         Frames.current().top().doubts().backTo(pending);
       }
     }

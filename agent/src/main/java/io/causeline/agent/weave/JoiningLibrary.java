@@ -19,6 +19,7 @@ enum JoiningLibrary {
       "io/reactivex/",
       "rx/",
       "reactor/core/publisher/",
+      "reactor/util/concurrent/",
       "io/smallrye/mutiny/",
       "io/vertx/core/impl/future/",
       "io/vertx/core/impl/CompositeFutureImpl",
@@ -42,8 +43,7 @@ enum JoiningLibrary {
               // Ways to cancel.
               ".*/(disposables|cancelables)/.*|rx/subscriptions/.*|rx/.*/SubscriptionList",
               // Queues and variables: the calls to them are seen.
-              "io/reactivex/.*Queue|rx/internal/util/(unsafe|atomic)/.*",
-              "io/smallrye/mutiny/helpers/queues/.*|monix/execution/(internal/)?(atomic|jctools)/.*",
+              "rx/internal/util/(unsafe|atomic)/.*|monix/execution/(internal/)?(atomic|jctools)/.*",
               // The counter that numbers fibers.
               "zio/Fiber\\$",
               // ReactorHooks follows these.
@@ -72,7 +72,9 @@ enum JoiningLibrary {
   byte @Nullable [] weave(@Nullable ClassLoader loader, String name, byte[] bytes) {
     try {
       Target.checkSeesAgent(loader);
-      return SharedAccesses.weave(bytes, signalsDirectly);
+      return name.endsWith("Queue") && signalsDirectly
+          ? SharedAccesses.makeRoom(bytes)
+          : SharedAccesses.weave(bytes, signalsDirectly);
     } catch (Throwable failure) {
       Node.blind(name.replace('/', '.') + " could not be hooked: " + failure);
       return null;

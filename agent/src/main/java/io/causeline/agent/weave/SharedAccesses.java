@@ -62,9 +62,6 @@ final class SharedAccesses {
   static byte @Nullable [] weave(byte[] classFile, boolean signalsDirectly) {
     SharedAccesses weaver = new SharedAccesses(classFile, signalsDirectly);
     ClassNode type = weaver.type;
-    if (weaver.isState) {
-      weaver.keepSerialVersion(classFile);
-    }
     type.methods.forEach(weaver::showAccesses);
     if (!weaver.changed && !weaver.isState) {
       return null;
@@ -72,7 +69,19 @@ final class SharedAccesses {
     if (signalsDirectly) {
       type.methods.forEach(weaver::bound);
     }
-    if (weaver.isState) {
+    return weaver.finish(classFile);
+  }
+
+  /** For a queue, whose callers show its uses. It only gains the room for a note. */
+  static byte @Nullable [] makeRoom(byte[] classFile) {
+    SharedAccesses weaver = new SharedAccesses(classFile, false);
+    weaver.isState = (weaver.type.access & Opcodes.ACC_INTERFACE) == 0;
+    return weaver.isState ? weaver.finish(classFile) : null;
+  }
+
+  private byte[] finish(byte[] classFile) {
+    if (isState) {
+      keepSerialVersion(classFile);
       type.interfaces.add(Type.getInternalName(SharedState.Shared.class));
       new AddedFields(type, type.name, new HashMap<>()).variable("causelineWrites", Object.class);
     }

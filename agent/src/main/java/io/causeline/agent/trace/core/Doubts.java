@@ -17,6 +17,7 @@ public final class Doubts {
 
   private final Frame frame;
   private @Nullable Visit pending;
+  private @Nullable Visit own;
 
   /** The date of the latest unknown past that the frame has recorded. */
   private long ownedUpTo = -1;
@@ -42,6 +43,7 @@ public final class Doubts {
 
   public void read(@Nullable Visit writes) {
     pending = unknownOf(writes, pending);
+    frame.stack.hasDoubted |= pending != null;
   }
 
   /** What an object's list of writes becomes when the frame writes too. */
@@ -50,9 +52,10 @@ public final class Doubts {
     long record = ownRecord();
     boolean addsNothing =
         !frame.hasRecordedPast()
-            || record == demandAt
-            || (maker != null && maker.turn() == turn && maker.record() == record)
-            || (writes != null && writes.turn() == turn && writes.record() == record);
+            || (record >= Stamp.NONE
+                && (record == demandAt
+                    || (maker != null && maker.turn() == turn && maker.record() == record)
+                    || (writes != null && writes.turn() == turn && writes.record() == record)));
     Visit all = addsNothing ? writes : unknownOf(writes, null);
     for (Visit read = pending; read != null; read = read.next()) {
       all = read.addedTo(all);
@@ -60,11 +63,16 @@ public final class Doubts {
     return addsNothing ? all : own().addedTo(all);
   }
 
-  /** A write by the frame as it is now. */
+  /** A write by the frame as it is now. Its past grows only with a record, so one date will do. */
   public Visit own() {
-    boolean isStep = frame.mode == Frame.Mode.ACTOR;
-    long now = Node.recorder().unknownNow();
-    return new Visit(ownTurn(), ownRecord(), isStep ? frame.traced : null, now, null);
+    long turn = ownTurn();
+    long record = ownRecord();
+    if (own == null || own.turn() != turn || own.record() != record || record < Stamp.NONE) {
+      boolean isStep = frame.mode == Frame.Mode.ACTOR;
+      own =
+          new Visit(turn, record, isStep ? frame.traced : null, Node.recorder().unknownNow(), null);
+    }
+    return own;
   }
 
   /** Demand orders nothing. Returns false if the frame was asking already. */

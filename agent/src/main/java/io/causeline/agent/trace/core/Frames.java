@@ -65,6 +65,9 @@ public final class Frames extends PersistenceLane {
   /** Null unless the task that it runs is one of an executor that has no other thread. */
   public @Nullable OneThread oneThread;
 
+  /** False if none of its frames has had {@link Doubts} to settle since its task began. */
+  public boolean hasDoubted;
+
   private @Nullable Completion pastless;
   private int uses;
   private long lastTurn;
@@ -270,6 +273,7 @@ public final class Frames extends PersistenceLane {
     inTask = false;
     frames[0].startAfresh();
     bareUses = 0;
+    hasDoubted = false;
   }
 
   /** Tells the thread's executor that a frame is ending, which is not an actor's. */

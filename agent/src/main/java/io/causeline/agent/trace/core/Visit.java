@@ -35,9 +35,10 @@ public record Visit(
   }
 
   private boolean includes(Visit other) {
-    return turn == 0
-        ? later(date, other.date) == date
-        : turn == other.turn && record >= other.record;
+    boolean isOfSame = turn == other.turn && record >= other.record;
+    // Lost records all look alike, so then only the date tells.
+    return (turn == 0 || isOfSame)
+        && ((turn != 0 && other.record >= Stamp.NONE) || later(date, other.date) == date);
   }
 
   /** Of two unknown pasts, the one that holds both. */
