@@ -14,7 +14,7 @@ would have everything set aside. A limit answers that: at 100 items the rest wai
 **What was considered.** Simply waiting on a 500 is one line. But one item that crashes the receiver would then block all later ones for ever, which the
 replaced test rightly forbade.
 
-**Cost.** While an item is set aside, a new leader repeats everything since that item, and `WebhookStuck` fires. Over 100 such items block the later ones. That is open, as K9-hundred. The ledger lists each item that is set aside, so that its deletion is counted, and that list needs a limit.
+**Cost.** While an item is set aside, a new leader repeats everything since that item, and `WebhookStuck` fires. Over 100 such items block the later ones. That was K9-hundred. The ledger lists each item that is set aside, so that its deletion is counted, and that list needs a limit.
 
 Three ways to lift the limit were worked out on paper, and none was built.
 
@@ -26,3 +26,15 @@ Three ways to lift the limit were worked out on paper, and none was built.
 
 **Tests.** In `WebhookTest`, `aReportThatTheReceiverFailsOnBlocksNoOtherAndIsKept` and `aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing`, both
 seen failing. The first replaces the case that required giving up on a 500.
+
+## K9-hundred
+
+The rows of the third option came with the items that a receiver blames, so the limit could go by deleting code. An item that fails now joins a second list of the same kind, and the cursors pass it.
+The list in the head, its writer and the queue in the leader's heap are gone, and a new leader repeats nothing.
+
+- A row holds the item's id. If the item has left the feed when its turn comes, that tells a deletion, which is counted, from a later version, which is not.
+- Spilling only the 101st item into the list of blamed ones was the smaller change. But a receiver that is simply broken would have had everything counted as given up, and then got it back at one item a second.
+- For the same receiver, an offer doubles each time that it is taken.
+- Each failure used to start again with a whole body, and halve it some ten times. A run of them now costs one call each. So a rule that crashes the receiver more than once a second still delays the others.
+
+The two cursors that stayed behind such items are read from an older ledger, which posts those items again. **Tests.** `overAHundredReportsThatTheReceiverFailsOnBlockNoOther`, unchanged, and two more beside it.

@@ -4,10 +4,9 @@ import io.causeline.ledger.Audience;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +16,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one leader has still to post to one receiver. Cursors in the ledger stay behind all of it,
- * so the next leader repeats and never skips. Gaps have their own, since some are held back, and so
- * has what is set aside.
+ * so the next leader repeats and never skips. Gaps have their own, since some are held back.
  */
 final class Backlog {
   private static final int PAGE = 100;
@@ -30,39 +27,37 @@ final class Backlog {
   static final int TIMEOUT_SECONDS = 10;
 
   /** With these a call stays under 1 MB, which is a common limit. */
-  private static final int GAPS_PER_CALL = 400;
-
-  /** With this many set aside the receiver is simply broken, and the rest wait in the ledger. */
-  private static final int ASIDE_MOST = 100;
+  static final int GAPS_PER_CALL = 400;
 
   private static final String GAPS = "-gaps";
 
-  /** The ledger counts a deletion beyond the other two cursors as missed, so those pass on. */
-  private static final String ASIDE = "-aside";
+  /** Only a ledger that has had an earlier format has these two. */
+  private static final String ASIDE = StoredWebhook.ASIDE;
 
-  /** Stays behind the gaps that are held back too, since any of them may yet be set aside. */
   private static final String GAPS_ASIDE = GAPS + ASIDE;
 
   /** Not a position but a count, which the ledger keeps as it keeps the cursors. */
   private static final String GIVEN_UP = "-given-up";
 
   private final Ledger ledger;
+
+  /** For items that have been read before, so that it need not wait again. */
+  private final StoredFindings proven;
+
   private final Audience audience;
   private final String lineage;
   private final String reportCursor;
   private final String gapCursor;
   private final LastingGaps lasting = new LastingGaps();
   private final List<News> waiting = new ArrayList<>();
-  private final Deque<News> aside = new ArrayDeque<>();
   private final long reportsPosted;
-  private final AsideList reportsAside;
-  private final AsideList gapsAside;
   private long read;
   private long givenUp;
 
   Backlog(Ledger ledger, String cursor, Audience audience) {
     this.audience = audience;
     this.ledger = ledger;
+    proven = ledger.archive().proven();
     reportCursor = cursor;
     gapCursor = cursor + GAPS;
     View view = ledger.view();
@@ -77,8 +72,6 @@ final class Backlog {
             cursors.getOrDefault(gapCursor, Long.MAX_VALUE),
             cursors.getOrDefault(cursor + GAPS_ASIDE, Long.MAX_VALUE));
     read = Math.min(gapsPosted, reportsPosted);
-    reportsAside = new AsideList(reportCursor, read, view);
-    gapsAside = new AsideList(gapCursor, read, view);
     givenUp = cursors.getOrDefault(cursor + GIVEN_UP, 0L);
   }
 
@@ -113,47 +106,17 @@ final class Backlog {
   }
 
   void remove(int count) {
-    dropEarlierVersions(waiting.subList(0, count));
     waiting.subList(0, count).clear();
   }
 
-  /** A gap's open version must not reach the receiver after its closed one. */
-  private void dropEarlierVersions(List<News> later) {
-    aside.removeIf(old -> later.stream().anyMatch(news -> news.id().equals(old.id())));
+  /** Makes something that the cursors have passed the next to post. */
+  void takeBack(News item) {
+    waiting.add(0, item);
   }
 
-  /**
-   * Lets the others pass the first thing, which the cursors stay behind. False if there is no room.
-   */
-  boolean setAside() {
-    dropEarlierVersions(waiting.subList(0, 1));
-    return aside.size() < ASIDE_MOST && aside.add(waiting.remove(0));
-  }
-
-  /** The thing that was set aside, or last refused, longest ago. */
-  @Nullable News oldestAside() {
-    return aside.peek();
-  }
-
-  boolean isDeleted(News item) {
-    StoredFindings archive = ledger.archive();
-    return !(item instanceof News.OfCleared)
-        && (item instanceof News.OfGap
-                ? archive.gap(item.id())
-                : archive.report(item.id()).or(() -> archive.suspect(item.id())))
-            .isEmpty();
-  }
-
-  void triedAside(boolean done) {
-    News tried = aside.remove();
-    if (!done) {
-      aside.add(tried);
-    }
-  }
-
-  /** Makes the oldest thing that was set aside the next to post, so that it can be given up. */
-  void takeBackAside() {
-    waiting.add(0, aside.remove());
+  /** Whether neither a report nor a gap has this id. */
+  boolean isDeleted(String id) {
+    return proven.report(id).isEmpty() && proven.gap(id).isEmpty();
   }
 
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
@@ -163,13 +126,10 @@ final class Backlog {
     if (givenUp > 0) {
       advance(reportCursor + GIVEN_UP, givenUp);
     }
-    if (!isOutdated()) {
-      List<Long> changes = aside.stream().map(News::position).sorted().toList();
-      reportsAside.store(reports, changes, ledger);
-      gapsAside.store(gaps, changes, ledger);
+    if (ledger.view().cursors().containsKey(reportCursor + ASIDE)) {
+      advance(reportCursor + ASIDE, reports);
+      advance(reportCursor + GAPS_ASIDE, gaps);
     }
-    advance(reportCursor + ASIDE, before(aside.stream().mapToLong(News::position), reports));
-    advance(reportCursor + GAPS_ASIDE, before(aside.stream().mapToLong(News::position), gaps));
     advance(gapCursor, gaps);
     advance(reportCursor, reports);
   }
@@ -178,7 +138,7 @@ final class Backlog {
     if (read >= ledger.view().sequence()) {
       return;
     }
-    Feed feed = feedAfter(read);
+    Feed feed = feedAfter(read, ledger.archive());
     for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
       Page page = feed.changes(PAGE);
       // Read after the page, so that it knows every rule that the page names.
@@ -227,14 +187,14 @@ final class Backlog {
 
   /** Empty if it has been deleted, or has a later version, which is posted in its own turn. */
   Optional<News> at(long position) {
-    return feedAfter(position - 1).changes(1).changes().stream()
+    return feedAfter(position - 1, proven).changes(1).changes().stream()
         .filter(change -> change.position() == position)
         .map(Backlog::newsOf)
         .findAny();
   }
 
-  private Feed feedAfter(long position) {
-    return new Feed(ledger, ledger.archive(), position, lineage)
+  private Feed feedAfter(long position, StoredFindings archive) {
+    return new Feed(ledger, archive, position, lineage)
         .giving(EnumSet.allOf(StoredFindings.Written.Kind.class));
   }
 

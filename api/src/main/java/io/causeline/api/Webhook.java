@@ -1,12 +1,15 @@
 package io.causeline.api;
 
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -23,12 +26,15 @@ import org.slf4j.LoggerFactory;
  * <p>A body that is refused is halved until it is taken or holds one item. If the receiver takes a
  * notice of the refusal and then refuses the item once more, the others go on without it. If the
  * receiver blames the item, in the same way on both sides of the notice, that joins the {@link
- * RefusedItems}. After a server's error it is offered again more often, and the webhook is failing.
+ * RefusedItems}. After a server's error it joins a second such list, which is offered more often,
+ * and makes the webhook failing.
  */
 final class Webhook implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
   private static final int ITEMS_MOST = 10_000;
   private static final Duration PAUSE_LONGEST = Duration.ofSeconds(30);
+
+  private static final Duration PAUSE_OF_BLAMED = Duration.ofMinutes(5);
 
   /** So many refusals in a row are not taken for chance. */
   private static final int REFUSALS_BELIEVED = 3;
@@ -41,7 +47,7 @@ final class Webhook implements Runnable {
   private volatile boolean failing;
 
   private @Nullable Backlog backlog;
-  private @Nullable RefusedItems refusedItems;
+  private @Nullable Refused refused;
   private long resumeAt;
   private int limit = ITEMS_MOST;
 
@@ -65,10 +71,13 @@ final class Webhook implements Runnable {
   /** The statuses with which the receiver has refused the first item, sent alone. */
   private final Set<Integer> refusedWith = new HashSet<>();
 
-  /** When an item that was set aside is next offered. */
-  private long asideDueAt;
+  /** Whether the first item is one that has failed, and is being tried as news again. */
+  private boolean isTakenBack;
 
-  private volatile boolean hasAside;
+  private volatile boolean hasFailed;
+
+  /** What the receiver has blamed, and what it has failed on through its own fault. */
+  private record Refused(RefusedItems blamed, RefusedItems failed) {}
 
   Webhook(Receiver receiver, Backend backend, PageAddress page, LongSupplier nanos) {
     this.page = page;
@@ -79,7 +88,7 @@ final class Webhook implements Runnable {
   }
 
   boolean isFailing() {
-    return failing || hasAside;
+    return failing || hasFailed;
   }
 
   long givenUp() {
@@ -95,17 +104,25 @@ final class Webhook implements Runnable {
       // A monitor can lead before its view shows the store, and so the receiver's place.
       if (view.clusterId() == 0 || !backend.status().monitor().equals(view.health().leader())) {
         backlog = null;
-        hasAside = false;
+        hasFailed = false;
         startAfresh();
       } else if (nanos.getAsLong() - resumeAt >= 0) {
         if (backlog == null || backlog.isOutdated()) {
-          backlog = new Backlog(backend.ledger(), receiver.cursor(), receiver.audience());
-          refusedItems = new RefusedItems(backend.ledger(), receiver.cursor(), nanos.getAsLong());
+          String cursor = receiver.cursor();
+          long now = nanos.getAsLong();
+          refused =
+              new Refused(
+                  new RefusedItems(backend.ledger(), cursor, PAUSE_OF_BLAMED, 10, now),
+                  new RefusedItems(
+                      backend.ledger(), cursor + StoredWebhook.FAILED, PAUSE_LONGEST, 3, now));
+          isTakenBack = false;
+          backlog = new Backlog(backend.ledger(), cursor, receiver.audience());
           // The ledger counts what a receiver misses only if it has that receiver's cursors.
           backlog.storeCursors();
         }
-        deliver(backlog, Objects.requireNonNull(refusedItems));
-        hasAside = backlog.oldestAside() != null;
+        Refused lists = Objects.requireNonNull(refused);
+        deliver(backlog, lists);
+        hasFailed = lists.failed.hasAny();
         backlog.storeCursors();
       }
     } catch (InterruptedException e) {
@@ -119,95 +136,106 @@ final class Webhook implements Runnable {
     }
   }
 
-  private void deliver(Backlog from, RefusedItems blamed)
+  private void deliver(Backlog from, Refused lists)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     List<News> news = from.next(limit, nanos.getAsLong());
-    News aside = from.oldestAside();
     boolean noticed = justNoticed;
     justNoticed = false;
     boolean takesTurn = news.isEmpty() || (!failing && justPosted);
     justPosted = false;
-    if (aside != null && nanos.getAsLong() - asideDueAt >= 0) {
-      offerAgain(aside, from);
-    } else if (takesTurn && offeredRefused(from, blamed)) {
+    if (takesTurn && (offeredFailed(from, lists.failed) || offer(from, lists.blamed) != null)) {
       return;
     } else if (news.isEmpty()) {
       startAfresh();
     } else if (noticeDue != 0) {
       tellOfRefusal(news.get(0));
     } else {
+      News first = news.get(0);
       Receiver.Answer answer = receiver.post(notification(news));
       if (answer.accepted()) {
+        endTakingBack(first, lists.failed);
         from.remove(news.size());
         succeed();
-        justPosted = true;
       } else if (!answer.mayBlameTheBody()
+          || news.size() > 1
           || !(answer.isOwnFault()
               ? noticeTaken
               : noticed && refusedWith.contains(answer.status()))) {
         refused(news.size(), answer);
+        return;
       } else if (!answer.isOwnFault()) {
-        blamed.add(news.get(0).position());
-        passOver(news.get(0), answer);
+        lists.blamed.add(first.position(), "");
+        endTakingBack(first, lists.failed);
+        passOver(first, answer);
         from.remove(1);
         from.countGivenUp();
-        justPosted = true;
-      } else if (from.setAside()) {
-        asideDueAt = aside == null ? nanos.getAsLong() + PAUSE_LONGEST.toNanos() : asideDueAt;
-        startAfresh();
       } else {
-        fail("HTTP " + answer.status(), answer.retryAfter());
+        boolean isCounted = first instanceof News.OfReport || first instanceof News.OfGap;
+        lists.failed.add(first.position(), isCounted ? first.id() : "");
+        isTakenBack = false;
+        from.remove(1);
+        startAfresh();
+        // Such items come in runs, and halving a whole body for each would take minutes.
+        limit = 1;
+        noticeTaken = true;
+        resumeAt = nanos.getAsLong() + answer.retryAfter().toNanos();
       }
+      justPosted = true;
     }
   }
 
-  private void offerAgain(News item, Backlog from)
+  private void endTakingBack(News first, RefusedItems failed)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (isTakenBack) {
+      failed.remove(List.of(first.position()));
+      isTakenBack = false;
+    }
+  }
+
+  /** An item that the receiver now blames is tried as news, so that it can be given up. */
+  private boolean offeredFailed(Backlog from, RefusedItems failed)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    if (from.isDeleted(item)) {
-      from.triedAside(true);
-      // The ledger counts the reports and gaps that it deletes.
-      if (!(item instanceof News.OfReport || item instanceof News.OfGap)) {
+    Offer offer = offer(from, failed);
+    if (offer != null
+        && offer.items.size() == 1
+        && offer.answer.mayBlameTheBody()
+        && !offer.answer.isOwnFault()) {
+      from.takeBack(offer.items.get(0));
+      isTakenBack = true;
+      startAfresh();
+    }
+    return offer != null;
+  }
+
+  private record Offer(List<News> items, Receiver.Answer answer) {}
+
+  /** Null if it made no call. */
+  private @Nullable Offer offer(Backlog from, RefusedItems list)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    List<News> items = new ArrayList<>();
+    List<Long> gone = new ArrayList<>();
+    for (StoredFindings.Change<String> due : list.due(nanos.getAsLong())) {
+      Optional<News> item = from.at(due.sequence());
+      item.ifPresentOrElse(items::add, () -> gone.add(due.sequence()));
+      if (item.isEmpty() && !due.value().isEmpty() && from.isDeleted(due.value())) {
         from.countGivenUp();
       }
-      return;
     }
-    asideDueAt = nanos.getAsLong() + PAUSE_LONGEST.toNanos();
-    Receiver.Answer answer = receiver.post(notification(List.of(item)));
-    if (answer.mayBlameTheBody() && !answer.isOwnFault()) {
-      from.takeBackAside();
-      startAfresh();
-      return;
+    if (!gone.isEmpty()) {
+      from.storeCursors();
+      list.remove(gone);
     }
-    from.triedAside(answer.accepted());
+    if (items.isEmpty()) {
+      return null;
+    }
+    list.expectRefusal(items, nanos.getAsLong());
+    Receiver.Answer answer = receiver.post(notification(items));
     if (answer.accepted()) {
-      asideDueAt = nanos.getAsLong();
+      list.taken(items, nanos.getAsLong());
     } else {
       resumeAt = nanos.getAsLong() + answer.retryAfter().toNanos();
     }
-  }
-
-  /** Returns whether it made a call. */
-  private boolean offeredRefused(Backlog from, RefusedItems blamed)
-      throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    OptionalLong due = blamed.due(nanos.getAsLong());
-    if (due.isEmpty()) {
-      return false;
-    }
-    long change = due.getAsLong();
-    News item = from.at(change).orElse(null);
-    if (item == null) {
-      blamed.remove(change);
-      return false;
-    }
-    // This comes first, so that a receiver which hangs up on the item is not asked at every run.
-    blamed.refusedAgain(change, nanos.getAsLong());
-    Receiver.Answer answer = receiver.post(notification(List.of(item)));
-    if (answer.accepted()) {
-      blamed.remove(change);
-    } else {
-      resumeAt = nanos.getAsLong() + answer.retryAfter().toNanos();
-    }
-    return true;
+    return new Offer(items, answer);
   }
 
   Notification notification(List<News> news) {
@@ -228,7 +256,7 @@ final class Webhook implements Runnable {
       } else if (believed) {
         limit = 1;
         // One notice is enough while the receiver fails on item after item.
-        noticeTaken = hasAside && answer.isOwnFault();
+        noticeTaken = hasFailed && answer.isOwnFault();
         noticeDue = noticeTaken ? 0 : answer.status();
       }
     }

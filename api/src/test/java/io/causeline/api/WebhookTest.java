@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A webhook on a real ledger and socket, with a clock that the test moves. */
 @Timeout(60)
@@ -290,9 +289,7 @@ class WebhookTest {
     assertThat(ids()).hasSize(12).doesNotHaveDuplicates().doesNotContain(Samples.id(93_000));
   }
 
-  /** The open find K9-hundred. */
   @Test
-  @ExpectedToFail(value = "K9-hundred", withExceptions = AssertionError.class)
   void overAHundredReportsThatTheReceiverFailsOnBlockNoOther() {
     status = body -> body.contains("poison") ? 500 : 204;
     monitor.store(Samples.reports(91_000, 101, "poison"));
@@ -300,6 +297,35 @@ class WebhookTest {
     run(20_000);
 
     assertThat(ids()).contains(Samples.id(91_200));
+  }
+
+  @Test
+  void aRunOfFailuresIsPassedQuicklyAndANewLeaderRepeatsNothingForIt() {
+    status = body -> body.contains("crashing") ? 500 : 204;
+    monitor.store(Samples.reports(95_000, 150, "crashing"));
+    monitor.store(Samples.reports(95_200, 1, "plain"));
+    run(300);
+    assertThat(ids()).containsExactly(Samples.id(95_200));
+
+    webhook = newLeader("");
+    status = body -> 204;
+    run(15);
+    assertThat(ids()).hasSize(151).doesNotHaveDuplicates();
+    assertThat(webhook.isFailing()).isFalse();
+  }
+
+  @Test
+  void whatAnEarlierFormatSetAsideIsPosted() {
+    long before = monitor.ledger().view().sequence();
+    monitor.store(Samples.reports(96_000, 1, "old"));
+    String cursor = receiver("").cursor();
+    monitor.ledger().advanceCursor(cursor + "-aside", before).join();
+    monitor.ledger().advanceCursor(cursor, monitor.ledger().view().sequence()).join();
+    run(2);
+    webhook = newLeader("");
+    run(2);
+
+    assertThat(ids()).containsExactly(Samples.id(96_000));
   }
 
   @Test

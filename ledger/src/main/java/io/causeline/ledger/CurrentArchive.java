@@ -116,7 +116,7 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   @Override
-  public List<Long> refusedBy(String consumer, long after, int limit) {
+  public List<Change<String>> refusedBy(String consumer, long after, int limit) {
     return query(archive -> archive.refusedBy(consumer, after, limit));
   }
 

@@ -117,12 +117,6 @@ public interface Ledger extends Changes, AutoCloseable {
   CompletableFuture<Void> advanceCursor(String consumer, long sequence);
 
   /**
-   * Says that of the changes up to {@code through}, a consumer still needs only these. Deleting one
-   * counts as missed, though the cursor has passed it.
-   */
-  CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes);
-
-  /**
    * Lists a node again that joined in the time which a recovery lost, so that its spool can be
    * checked. It does nothing unless {@link Lineage#mayTakeBack} holds, and the id is free or a
    * stand-in's.
@@ -135,8 +129,8 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> standInFor(List<Integer> ids, long from);
 
-  /** Adds a change to {@link StoredFindings#refusedBy}, or takes it out. */
-  CompletableFuture<Void> setRefused(String consumer, long change, boolean refused);
+  /** Adds a change to {@link StoredFindings#refusedBy}, with an id; with null, takes it out. */
+  CompletableFuture<Void> setRefused(String consumer, long change, @Nullable String id);
 
   /** Reports and gaps that are stored from now on bear this distance from the wall clocks. */
   CompletableFuture<Void> noteWallClocks(long aheadMillis);

@@ -282,11 +282,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes) {
-    return write(new Command.SetAside(consumer, through, changes));
-  }
-
-  @Override
   public CompletableFuture<Void> flag(List<Gap> gaps) {
     return enqueue(Codec.write(new Command.Flag(gaps, 0)), Urgency.FIRST).thenApply(done -> null);
   }
@@ -318,8 +313,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> setRefused(String consumer, long change, boolean refused) {
-    return write(new Command.SetRefused(consumer, change, refused));
+  public CompletableFuture<Void> setRefused(String consumer, long change, @Nullable String id) {
+    return write(new Command.SetRefused(consumer, change, id != null, id));
   }
 
   @Override

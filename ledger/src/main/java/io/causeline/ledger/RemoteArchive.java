@@ -53,14 +53,19 @@ public final class RemoteArchive implements StoredFindings {
       Set<Written.Kind> kinds) {}
 
   private record Item(
-      long sequence, @Nullable Report report, @Nullable Gap gap, @Nullable Written written) {
+      long sequence,
+      @Nullable Report report,
+      @Nullable Gap gap,
+      @Nullable Written written,
+      @Nullable String id) {
     static Item of(Change<?> change) {
       Object value = change.value();
       return new Item(
           change.sequence(),
           value instanceof Report report ? report : null,
           value instanceof Gap gap ? gap : null,
-          value instanceof Written written ? written : null);
+          value instanceof Written written ? written : null,
+          value instanceof String id ? id : null);
     }
 
     Record value() {
@@ -190,9 +195,9 @@ public final class RemoteArchive implements StoredFindings {
   }
 
   @Override
-  public List<Long> refusedBy(String consumer, long after, int limit) {
+  public List<Change<String>> refusedBy(String consumer, long after, int limit) {
     return ask(Kind.REFUSED, consumer, after, limit, null).items().stream()
-        .map(Item::sequence)
+        .map(it -> new Change<>(it.sequence(), Objects.requireNonNull(it.id())))
         .toList();
   }
 
@@ -237,11 +242,7 @@ public final class RemoteArchive implements StoredFindings {
                 : archive.suspects(search, asked.text(), asked.limit());
         yield new Answer(List.of(), page, List.of(), null);
       }
-      case REFUSED ->
-          listing(
-              archive.refusedBy(id, asked.sequence(), asked.limit()).stream()
-                  .map(change -> new Change<>(change, id))
-                  .toList());
+      case REFUSED -> listing(archive.refusedBy(id, asked.sequence(), asked.limit()));
       case CATALOG -> new Answer(archive.catalog(), List.of(), List.of(), Map.of());
       case SETS -> new Answer(List.of(), List.of(), archive.setsWithHistory(), Map.of());
       case VERSIONS ->

@@ -105,8 +105,8 @@ public interface StoredFindings {
   /** The sets that have a history, by name. Those that were cleared are among them. */
   List<String> setsWithHistory();
 
-  /** The numbers of the changes that a consumer has refused, after this one and in order. */
-  List<Long> refusedBy(String consumer, long after, int limit);
+  /** The changes that a consumer has refused, after this one and in order, each with its id. */
+  List<Change<String>> refusedBy(String consumer, long after, int limit);
 
   /** A report or gap as it now stands, and the number of its latest change. */
   record Change<T>(long sequence, T value) {}

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param set null if it gets the news of every set
  */
 public record StoredWebhook(String id, String url, @Nullable String set) {
+  /** After a cursor, it names the list of what the receiver has failed on through its own fault. */
+  public static final String FAILED = "-failed";
+
+  /** After a cursor, it names one that stayed behind such items, before format 12. */
+  public static final String ASIDE = "-aside";
+
   public static final String CURSORS = "added-webhook-";
 
   /** The id is random: every reader sees it, and could test guesses of the URL against a digest. */

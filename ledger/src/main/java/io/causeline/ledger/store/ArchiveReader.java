@@ -11,6 +11,7 @@ import io.causeline.report.Report;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Sighting;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -183,12 +184,14 @@ final class ArchiveReader implements StoredFindings {
   }
 
   @Override
-  public List<Long> refusedBy(String consumer, long after, int limit) {
-    List<Long> changes = new ArrayList<>();
+  public List<Change<String>> refusedBy(String consumer, long after, int limit) {
+    List<Change<String>> changes = new ArrayList<>();
     reading.ascend(
         Layout.refusedBy(consumer),
         Layout.sortable(after + 1),
-        (change, mark) -> changes.add(Layout.number(change)) && changes.size() < limit);
+        (change, id) ->
+            changes.add(new Change<>(Layout.number(change), new String(id, StandardCharsets.UTF_8)))
+                && changes.size() < limit);
     return changes;
   }
 

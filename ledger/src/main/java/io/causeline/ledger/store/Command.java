@@ -184,9 +184,12 @@ public sealed interface Command {
 
   record AdvanceCursor(String consumer, long sequence) implements Command {}
 
+  /** Only before format 12. */
   record SetAside(String consumer, long through, List<Long> changes) implements Command {}
 
-  record SetRefused(String consumer, long change, boolean refused) implements Command {}
+  /** As {@link Ledger#setRefused}. It has no id before format 12. */
+  record SetRefused(String consumer, long change, boolean refused, @Nullable String id)
+      implements Command {}
 
   record NoteWallClocks(long aheadMillis) implements Command {}
 

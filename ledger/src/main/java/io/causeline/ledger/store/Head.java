@@ -11,6 +11,7 @@ import io.causeline.ledger.Meter;
 import io.causeline.ledger.Overdue;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.SkippedPositions;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.ledger.membership.Membership;
 import io.causeline.ledger.migration.OldEntries;
@@ -205,6 +206,15 @@ public final class Head implements Cloneable {
     now.put(aside.consumer(), Stream.concat(later, aside.changes().stream()).distinct().toList());
     now.values().removeIf(List::isEmpty);
     asideChanges = Map.copyOf(now);
+  }
+
+  /** What an earlier format has set aside is read again, and is no longer so once it is passed. */
+  void dropAsideBehind(Command.AdvanceCursor cursor) {
+    for (String consumer : asideChanges.keySet()) {
+      if (cursor.consumer().equals(consumer + StoredWebhook.ASIDE)) {
+        noteAside(new Command.SetAside(consumer, cursor.sequence(), List.of()));
+      }
+    }
   }
 
   void dropConsumers(Predicate<String> isGone) {

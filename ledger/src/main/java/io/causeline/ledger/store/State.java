@@ -23,6 +23,7 @@ import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.report.coverage.Judged;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -254,7 +255,8 @@ public final class State {
     } else if (command instanceof Command.SetRefused item) {
       String key = Layout.refusedBy(item.consumer()) + Layout.sortable(item.change());
       if (item.refused() && !webhooks.isOfRemoved(item.consumer())) {
-        writing.mark(key);
+        writing.putBytes(
+            key, Objects.requireNonNullElse(item.id(), "").getBytes(StandardCharsets.UTF_8));
       } else {
         writing.delete(key);
       }
@@ -263,6 +265,7 @@ public final class State {
     } else if (command instanceof Command.AdvanceCursor cursor) {
       if (!webhooks.isOfRemoved(cursor.consumer())) {
         head.advance(cursor.consumer(), cursor.sequence());
+        head.dropAsideBehind(cursor);
       }
     } else if (command instanceof Command.Flag flag
         && flag.through() == OldOverloadGap.UNTIL_CAUGHT_UP) {
@@ -292,8 +295,10 @@ public final class State {
   private void keep(WebhookList next, Database.Writing writing) {
     for (StoredWebhook old : webhooks.all()) {
       if (next.isOfRemoved(old.cursor())) {
-        String refused = Layout.refusedBy(old.cursor());
-        writing.keysUnder(refused).forEach(change -> writing.delete(refused + change));
+        for (String list : List.of(old.cursor(), old.cursor() + StoredWebhook.FAILED)) {
+          String refused = Layout.refusedBy(list);
+          writing.keysUnder(refused).forEach(change -> writing.delete(refused + change));
+        }
       }
     }
     head.dropConsumers(next::isOfRemoved);

@@ -39,11 +39,6 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public StoredFindings archiveFromNow() {
     throw new UnsupportedOperationException();
   }
@@ -125,7 +120,7 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> setRefused(String consumer, long change, boolean refused) {
+  public CompletableFuture<Void> setRefused(String consumer, long change, @Nullable String id) {
     throw new UnsupportedOperationException();
   }
 
