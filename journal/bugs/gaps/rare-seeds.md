@@ -20,6 +20,6 @@
 | seed-770450, seed-150010059722 | A violation on a node that was cut off has a gap and no suspect. In the first, the only node is removed within its first slice. In the second, the node is silent for 400 s | Open, not traced further |
 | seed-150010040817 | The same | It passes now, and the build runs it. We did not find out which change did that |
 | 3400005416, 166400005341 | A violation beside a removed node has a gap and no suspect, as in seed-770450 | Open, not traced |
-| 12400003313, 102400003235 | A chain lacks its fork, as in seed-3800030785 | Open (seed-12400003313). It is another cause: the later fork is a shown event that leads to the match only by a wait which the chain leaves out |
-| seed-12400003823, 167400004629 | A true report lacks a matching event that came late | The first was the verifier's mistake. Twins have no one count of steps, so it allowed the report to settle at the first twin's step, and still owed growth until 10 s after the deadline. It now counts from the report's own time in that case. The second is on a hot key, and is open and not traced |
+| 12400003313, 102400003235 | A chain lacks its fork, as in seed-3800030785 | [Fixed](../../decisions/saying-why.md#two-rare-seeds) (seed-12400003313). It is another cause: the later fork is a shown event that leads to the match only by a wait which the chain leaves out |
+| seed-12400003823, 167400004629 | A true report lacks a matching event that came late | The first was the verifier's mistake. Twins have no one count of steps, so it allowed the report to settle at the first twin's step, and still owed growth until 10 s after the deadline. It now counts from the report's own time in that case. The second [is fixed](../../decisions/saying-why.md#two-rare-seeds) |
 | 167400002226 | An answer beside slow steps takes 10.2 s, as in seed-100000008863 | Open, not traced |

@@ -1,5 +1,8 @@
 package io.causeline.cli;
 
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import io.causeline.report.Remark;
 import io.causeline.api.export.ChainLayout;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
@@ -65,9 +68,28 @@ final class ReportText {
     page.fact("hangs on", doubt == null ? null : "gap " + doubt.gap() + ": " + doubt.reason());
     report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption, report)));
     page.fact("triage", report.triage() == null ? null : inWords(report.triage()));
-    page.fact("chain", report.complete() ? null : "incomplete: its earliest causes are not known");
+    page.fact("chain", report.complete() ? null : incomplete(chain));
     page.fact("folded", chain.foldedCount());
     return page.text + "\n" + events(chain) + "\n";
+  }
+
+  /** A report of a release before 0.8.0 does not say where. */
+  private static String incomplete(OutlineText chain) {
+    Map<String, List<Integer>> rows = new LinkedHashMap<>();
+    for (Outline.Row row : chain.outline.rows()) {
+      Event event = chain.eventOf(row);
+      for (Remark remark : event == null ? List.<Remark>of() : event.remarks()) {
+        if (event != null && remark.kind() == Remark.Kind.CUT) {
+          rows.computeIfAbsent(remark.text(), none -> new ArrayList<>())
+              .add(chain.number(event.id()));
+        }
+      }
+    }
+    return rows.isEmpty()
+        ? "incomplete: its earliest causes are not known"
+        : rows.entrySet().stream()
+            .map(cut -> "row " + listed(cut.getValue()) + ": " + cut.getKey())
+            .collect(Collectors.joining("; at ", "incomplete at ", ""));
   }
 
   /** The same, followed by the rule as it was written when the report was made. */

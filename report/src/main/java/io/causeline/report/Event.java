@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param trace for a root, or another send of no actor, the span that its thread was in
  * @param service that of its node, if the agent was told
  * @param version likewise
+ * @param remarks what the report says of it
  */
 public record Event(
     String id,
@@ -48,8 +49,10 @@ public record Event(
     @Nullable Standing standing,
     @Nullable Trace trace,
     @Nullable String service,
-    @Nullable String version) {
+    @Nullable String version,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Remark> remarks) {
   public Event {
+    remarks = remarks == null ? List.of() : remarks;
     to = to == null ? List.of() : to;
     usualSources = usualSources == null ? List.of() : usualSources;
   }
@@ -87,7 +90,8 @@ public record Event(
         null,
         null,
         null,
-        null);
+        null,
+        List.of());
   }
 
   public Event cutShort() {
@@ -111,15 +115,19 @@ public record Event(
   }
 
   public Event within(Trace span) {
-    return placed(span, service, version);
+    return placed(span, service, version, remarks);
   }
 
   public Event deployedAs(@Nullable String itsService, @Nullable String itsVersion) {
-    return placed(trace, itsService, itsVersion);
+    return placed(trace, itsService, itsVersion, remarks);
+  }
+
+  public Event withRemarks(List<Remark> all) {
+    return placed(trace, service, version, all);
   }
 
   private Event placed(
-      @Nullable Trace span, @Nullable String itsService, @Nullable String itsVersion) {
+      @Nullable Trace span, @Nullable String itsService, @Nullable String itsVersion, List<Remark> said) {
     return new Event(
         id,
         kind,
@@ -140,7 +148,8 @@ public record Event(
         standing,
         span,
         itsService,
-        itsVersion);
+        itsVersion,
+        said);
   }
 
   private Event marked(
@@ -170,7 +179,8 @@ public record Event(
         how,
         trace,
         service,
-        version);
+        version,
+        remarks);
   }
 
   /** The event's actor, or what stands in for one. */

@@ -18,7 +18,7 @@ public record Link(String from, String to, Kind kind) {
    * Some events, and all to which links lead from those, taken from their near to their far end.
    */
   public static Set<String> reached(
-      List<Link> links,
+      Collection<Link> links,
       Collection<String> first,
       Function<Link, String> near,
       Function<Link, String> far) {

@@ -1,5 +1,7 @@
 package io.causeline.engine.chain;
 
+import java.util.function.Supplier;
+import java.util.Optional;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
@@ -12,7 +14,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.NodeState;
-import io.causeline.report.Standing;
+import io.causeline.report.Remark;
 import io.causeline.report.Times;
 import io.causeline.report.Trace;
 import io.causeline.wire.EventKind;
@@ -52,11 +54,23 @@ public final class ChainBuilder {
   /** A record whose causes are to be added, and those whose waits led to it. */
   private record Cause(long record, Set<ShownWaits.Waiter> waiters) {}
 
+  private static final int NEAREST_CAUSES = 6;
+  private static final int CAUSES_TO_JOIN = 60;
+  private static final String NOWHERE = "";
+
+  final long clock;
   private final Graph graph;
-  private final long clock;
   private final Flow flow;
   private final Map<String, Placed> events = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
+
+  /** Those of the links that lead from a cause to its effect. */
+  private final Set<Link> causeLinks = new LinkedHashSet<>();
+
+  private final Map<String, Set<Remark>> remarks = new HashMap<>();
+
+  /** Why the chain is incomplete at each event, or under {@link #NOWHERE} at none. */
+  private final Map<String, Set<String>> cuts = new HashMap<>();
 
   /**
    * The records whose causes have been added. One that a wait led to is negated, as it has fewer.
@@ -66,7 +80,6 @@ public final class ChainBuilder {
   private final Set<String> withWaitsLeftOut = new HashSet<>();
   private final Map<String, List<String>> recipients = new HashMap<>();
   private final List<StreamRoots.Place> streams = new ArrayList<>();
-  private boolean complete = true;
   private boolean lacksEvents;
   private long latestRoot;
   private @Nullable Vertex recalled;
@@ -80,28 +93,13 @@ public final class ChainBuilder {
 
   /** Fetches some events' causes side by side, before any event is built from them. */
   public static void fetch(Graph graph, long[] events, long clock) {
-    NotYet asked = null;
+    List<Runnable> work = new ArrayList<>();
     for (long id : events) {
-      try {
-        Vertex event = graph.findForChain(id, clock);
-        if (event != null) {
-          Causes.nearest(graph, event, 2 * EVENTS_MAX);
-        }
-      } catch (NotYet question) {
-        asked = question;
-      }
-      try {
-        Vertex event = graph.findForChain(id, clock);
-        if (event != null) {
-          Effects.promptReceives(graph, event);
-        }
-      } catch (NotYet question) {
-        asked = question;
-      }
+      Supplier<Optional<Vertex>> event = () -> Optional.ofNullable(graph.findForChain(id, clock));
+      work.add(() -> event.get().ifPresent(it -> Causes.nearest(graph, it, 2 * EVENTS_MAX)));
+      work.add(() -> event.get().ifPresent(it -> Effects.promptReceives(graph, it)));
     }
-    if (asked != null) {
-      throw asked;
-    }
+    NotYet.afterAll(work, Runnable::run);
   }
 
   private @Nullable Vertex find(long record) {
@@ -114,8 +112,13 @@ public final class ChainBuilder {
     recalled = event;
   }
 
+  /** An empty chain for the same event. */
+  ChainBuilder another() {
+    return new ChainBuilder(graph, clock, flow);
+  }
+
   public boolean isComplete() {
-    return complete;
+    return cuts.isEmpty();
   }
 
   /** Whether an event that was asked for is lost, or no longer kept. */
@@ -145,9 +148,32 @@ public final class ChainBuilder {
     return events.size() >= EVENTS_MAX;
   }
 
-  /** Marks the chain as incomplete unless the condition holds. */
-  public void require(boolean present) {
-    complete &= present;
+  /** Marks the chain as incomplete unless the condition holds. {@link Cuts} has the reasons. */
+  public void require(boolean present, String reason) {
+    require(present, null, reason);
+  }
+
+  void require(boolean present, @Nullable Event at, String reason) {
+    if (!present) {
+      cuts.computeIfAbsent(at == null ? NOWHERE : at.id(), none -> new LinkedHashSet<>())
+          .add(reason);
+    }
+  }
+
+  /** Has each event at which the chain is incomplete say why. The anchor says the rest. */
+  public void explainCuts(String anchor) {
+    cuts.forEach(
+        (id, reasons) -> {
+          // An event that is missing has left its effect without a cause.
+          boolean isSaid = id.equals(NOWHERE) && cuts.size() > 1;
+          reasons.stream()
+              .filter(reason -> !(isSaid && reason.equals(Cuts.EVENT)))
+              .forEach(it -> remark(id.equals(NOWHERE) ? anchor : id, Remark.Kind.CUT, it));
+        });
+  }
+
+  void remark(String id, Remark.Kind kind, String text) {
+    remarks.computeIfAbsent(id, none -> new LinkedHashSet<>()).add(new Remark(kind, text));
   }
 
   public List<Event> events() {
@@ -165,11 +191,16 @@ public final class ChainBuilder {
         .map(event -> withWaitsLeftOut.contains(event.id()) ? event.withoutSomeWaits() : event)
         .map(
             event ->
+                remarks.containsKey(event.id())
+                    ? event.withRemarks(List.copyOf(remarks.get(event.id())))
+                    : event)
+        .map(
+            event ->
                 to.containsKey(event.id()) ? event.sentTo(List.copyOf(to.get(event.id()))) : event)
         .toList();
   }
 
-  private List<Placed> inOrder() {
+  List<Placed> inOrder() {
     return events.values().stream().sorted(Placed.BY_TIME).toList();
   }
 
@@ -177,24 +208,75 @@ public final class ChainBuilder {
     return List.copyOf(links);
   }
 
+  Set<Link> causeLinks() {
+    return causeLinks;
+  }
+
+  /** Whether links lead from one record's event to another's. */
+  public boolean leads(long from, long to) {
+    return Forks.leadingTo(idOf(to, 0), links).contains(idOf(from, 0));
+  }
+
+  boolean holds(String id) {
+    return events.containsKey(id);
+  }
+
+  Placed placed(String id) {
+    return Objects.requireNonNull(events.get(id));
+  }
+
+  /** Puts a marked event in the place of the plain one. */
+  void replace(Event marked) {
+    events.computeIfPresent(marked.id(), (id, old) -> new Placed(marked, old.record(), old.index()));
+  }
+
   /** Adds a record's own event. Returns null if the record is gone. */
   public @Nullable Event event(long record) {
     Vertex found = find(record);
-    require(found != null);
+    require(found != null, Cuts.EVENT);
     lacksEvents |= found == null;
     return found == null ? null : place(found, 0, kindOf(found), found);
   }
 
-  /** Names those who received a send at once. Their receives do not become events of the chain. */
+  /**
+   * Names those who received a send at once. Their receives do not become events of the chain, but a
+   * dead letter does.
+   */
   public void addRecipients(long record) {
     Vertex send = find(record);
     Event shown = send == null ? null : event(record);
-    if (send != null && shown != null) {
-      recipients.put(
-          shown.id(),
-          Effects.promptReceives(graph, send).stream()
-              .map(receive -> describe("", receive, kindOf(receive), receive).who())
-              .toList());
+    if (send == null || shown == null) {
+      return;
+    }
+    List<Vertex> receives = Effects.promptReceives(graph, send);
+    recipients.put(
+        shown.id(),
+        receives.stream().map(it -> describe("", it, kindOf(it), it).who()).toList());
+    receives.stream()
+        .filter(receive -> receive.kind() == RecordKind.DEAD_LETTER)
+        .limit(1)
+        .forEach(letter -> link(shown, event(letter.id), Link.Kind.MESSAGE));
+  }
+
+  /**
+   * Adds the causes of an event that only explains, as far as where they join the chain, or else a
+   * few. The chain owes none of them.
+   */
+  void addNearestCauses(long record) {
+    String id = idOf(record, 0);
+    ChainBuilder causes = another();
+    causes.addCauses(record, CAUSES_TO_JOIN);
+    if (causes.events.keySet().stream().noneMatch(it -> holds(it) && !it.equals(id))) {
+      causes = another();
+      causes.addCauses(record, NEAREST_CAUSES);
+    }
+    List<Link> fresh =
+        causes.links.stream().filter(it -> it.to().equals(id) || !holds(it.to())).toList();
+    Set<String> ids = Forks.leadingTo(id, fresh);
+    List<Placed> added = ids.stream().filter(causes::holds).map(causes::placed).toList();
+    if (added.stream().noneMatch(it -> it.record().type.isUndecided())) {
+      added.forEach(it -> events.putIfAbsent(it.id(), it));
+      fresh.stream().filter(it -> ids.contains(it.to())).forEach(links::add);
     }
   }
 
@@ -211,13 +293,14 @@ public final class ChainBuilder {
       Cause next = queue.remove();
       Vertex at = find(next.record);
       if (at == null) {
-        lackBefore(clock);
+        lackBefore(clock, null, next.record);
         continue;
       } else if (!explained.add(next.waiters.isEmpty() ? at.id : -at.id)) {
         continue;
       }
       if (events.size() >= limit) {
-        cutBefore(at.clock);
+        Placed last = events.get(idOf(at.id, 0));
+        cutBefore(at.clock, last == null ? null : last.event(), Cuts.LIMIT);
         continue;
       }
       noteIfRoot(at);
@@ -225,7 +308,7 @@ public final class ChainBuilder {
       if (CrossingRecord.isUnstampedRead(at)) {
         addWrite(at, effect, queue, next.waiters);
       }
-      complete &= !CrossingRecord.isUntracedRead(at.type);
+      require(!CrossingRecord.isUntracedRead(at.type), effect, Cuts.POLLED);
       // A strand's earlier waits were chosen together with this one.
       if (at.kind() == RecordKind.JOIN && (!at.onStrand || at.id == record)) {
         addHead(at, at.previous, effect, queue, next.waiters);
@@ -233,13 +316,13 @@ public final class ChainBuilder {
       if (!at.receivesMessage()) {
         addHead(at, at.cause, effect, queue, next.waiters);
       } else if (find(at.cause) == null) {
-        lackBefore(at.clock);
+        lackBefore(at.clock, effect, at.cause);
       } else if (at.causeIndex == 0) {
-        link(event(at.cause), effect, Link.Kind.MESSAGE);
+        linkCause(event(at.cause), effect, Link.Kind.MESSAGE);
         queue.add(new Cause(at.cause, next.waiters));
       } else {
         Event send = plainSend(at);
-        link(send, effect, Link.Kind.MESSAGE);
+        linkCause(send, effect, Link.Kind.MESSAGE);
         noteIfSharedRoot(at);
         addHead(at, at.cause, send, queue, next.waiters);
       }
@@ -253,9 +336,9 @@ public final class ChainBuilder {
     if (write == Stamp.NONE) {
       latestRoot = Math.max(latestRoot, read.clock);
     } else if (find(write) == null) {
-      cutBefore(read.clock);
+      cutBefore(read.clock, effect, Cuts.WRITE);
     } else {
-      link(event(write), effect, Link.Kind.MESSAGE);
+      linkCause(event(write), effect, Link.Kind.MESSAGE);
       queue.add(new Cause(write, waiters));
     }
   }
@@ -279,46 +362,14 @@ public final class ChainBuilder {
     }
   }
 
-  private void cutBefore(long time) {
-    complete = false;
+  private void cutBefore(long time, @Nullable Event effect, String reason) {
+    require(false, effect, reason);
     latestRoot = Math.max(latestRoot, time);
   }
 
-  private void lackBefore(long time) {
+  private void lackBefore(long time, @Nullable Event effect, long cause) {
     lacksEvents = true;
-    cutBefore(time);
-  }
-
-  /**
-   * Marks how a match stands to the trigger, and whether its causes are cut short. Call it when
-   * both events' causes have been added.
-   */
-  public void relate(long match, long trigger, ChainBuilder triggersCauses, Standings standings) {
-    ChainBuilder own = new ChainBuilder(graph, clock, flow);
-    own.addCauses(match);
-    Event shown = event(match);
-    if (shown != null) {
-      Forks forks = new Forks(graph, own.events.values(), own.links, events.keySet());
-      Event fork = forks.link(shown, triggersCauses.inOrder(), links);
-      Event ofTrigger = event(trigger);
-      if (ofTrigger != null) {
-        forks.linkIfAfter(Objects.requireNonNull(events.get(ofTrigger.id())), links);
-      }
-      Standing standing = standings.of(shown, fork, links);
-      Event marked = shown.asMatch(standing);
-      require(!forks.mayLackLink);
-      // A later match may be added to a report that was stored with all of the trigger's causes.
-      boolean mayLackFork =
-          forks.mayLackLink
-              || (triggersCauses.lacksEvents
-                  && standing.order() != Standing.Order.AFTER
-                  && Times.micros(shown.time()) > clock);
-      own.require(!mayLackFork);
-      events.computeIfPresent(
-          shown.id(),
-          (id, placed) ->
-              new Placed(own.complete ? marked : marked.cutShort(), placed.record(), 0));
-    }
+    cutBefore(time, effect, Cuts.lostOn(graph.roster.nameOf(Stamp.node(cause))));
   }
 
   /** Links an event to the receive that began its step or strand, if it has one. */
@@ -334,7 +385,8 @@ public final class ChainBuilder {
       Vertex at = find(record);
       if (at == null ? !Stamp.isRecord(record) : at.hidesCausesFrom(last)) {
         // An unknown past is never a root.
-        complete = false;
+        String stage = last.type.shape == null ? null : last.type.shape.unfollowedStage();
+        require(false, effect, at == null ? Cuts.UNKNOWN_PAST : Cuts.inStream(stage));
         if (at != null) {
           long latest = from.kind() == RecordKind.SEND ? from.id : within;
           streams.add(
@@ -343,7 +395,7 @@ public final class ChainBuilder {
         }
         return;
       } else if (at == null) {
-        lackBefore(last.clock);
+        lackBefore(last.clock, effect, record);
         return;
       } else if (at.kind() == RecordKind.JOIN && at.onStrand) {
         addWaits(at, last.kind() == RecordKind.ROOT, effect, queue, waiters);
@@ -352,7 +404,7 @@ public final class ChainBuilder {
       noteIfRoot(at);
       last = at;
       if (at.type.causesWhatFollows() && isEvent(at)) {
-        link(event(record), effect, Link.Kind.SAME_ACTOR);
+        linkCause(event(record), effect, Link.Kind.SAME_ACTOR);
         queue.add(new Cause(record, waiters));
         return;
       }
@@ -380,7 +432,11 @@ public final class ChainBuilder {
     }
     Event earliest = addInTurn(waits.kept, effect, queue, withThis);
     earliest = addInTurn(waits.inputs, earliest, queue, waiters);
-    addHead(latest, waits.before, earliest, queue, waiters);
+    if (waits.lacksOlder) {
+      require(false, earliest, Cuts.OLD_WAITS);
+    } else {
+      addHead(latest, waits.before, earliest, queue, waiters);
+    }
   }
 
   /** Links each wait to the one before it in the list, and returns the last. */
@@ -392,11 +448,19 @@ public final class ChainBuilder {
     Event later = effect;
     for (Vertex wait : waits) {
       Event shown = event(wait.id);
-      link(shown, later, Link.Kind.SAME_ACTOR);
+      linkCause(shown, later, Link.Kind.SAME_ACTOR);
       queue.add(new Cause(wait.id, waiters));
       later = shown;
     }
     return later;
+  }
+
+  /** As {@link #addPath}, where each record causes the next. */
+  public void addCausalPath(LongArrayList path) {
+    ChainBuilder alone = another();
+    alone.addPath(path);
+    causeLinks.addAll(alone.links);
+    addPath(path);
   }
 
   /** Adds a path that a search found. Of a stretch along one actor only the ends are shown. */
@@ -460,7 +524,14 @@ public final class ChainBuilder {
     }
   }
 
-  private void link(@Nullable Event from, @Nullable Event to, Link.Kind kind) {
+  private void linkCause(@Nullable Event from, @Nullable Event to, Link.Kind kind) {
+    link(from, to, kind);
+    if (from != null && to != null && !from.id().equals(to.id())) {
+      causeLinks.add(new Link(from.id(), to.id(), kind));
+    }
+  }
+
+  void link(@Nullable Event from, @Nullable Event to, Link.Kind kind) {
     if (from != null && to != null && !from.id().equals(to.id())) {
       links.add(new Link(from.id(), to.id(), kind));
     }
@@ -470,7 +541,7 @@ public final class ChainBuilder {
   private @Nullable Event plainSend(Vertex receive) {
     Vertex sender = find(receive.cause);
     Vertex message = find(receive.id);
-    require(sender != null && message != null);
+    require(sender != null && message != null, Cuts.EVENT);
     lacksEvents |= sender == null || message == null;
     return sender == null || message == null
         ? null

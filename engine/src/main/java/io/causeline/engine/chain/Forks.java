@@ -1,5 +1,6 @@
 package io.causeline.engine.chain;
 
+import io.causeline.report.BuiltIns;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.plan.Answer;
@@ -9,11 +10,9 @@ import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -26,49 +25,106 @@ final class Forks {
   private static final int OWN_RECORDS_MAX = 200;
 
   private final Graph graph;
-  private final Collection<Link> ownLinks;
+  private final ChainBuilder chain;
+  private final Placed match;
 
-  /** The match's causes that the report shows. */
+  /** The links between the match's causes, in the report or where those are taken alone. */
+  private final Set<Link> ownLinks = new HashSet<>();
+
+  /** The match, and its causes that the report shows. */
   private final List<Placed> latestFirst;
 
   /** Whether the chains may pass through one actor that could not be recognised. */
   boolean mayLackLink;
 
-  Forks(Graph graph, Collection<Placed> causes, Collection<Link> links, Set<String> shown) {
+  /**
+   * {@code own} has the match's causes alone. Each of the two chains may leave out a wait that the
+   * other shows.
+   */
+  Forks(Graph graph, ChainBuilder chain, Placed match, ChainBuilder own) {
     this.graph = graph;
-    ownLinks = links;
+    this.chain = chain;
+    this.match = match;
+    ownLinks.addAll(own.links());
+    ownLinks.addAll(chain.causeLinks());
     latestFirst =
-        causes.stream()
-            .filter(cause -> shown.contains(cause.id()))
+        leadingTo(match.id(), ownLinks).stream()
+            .filter(chain::holds)
+            .map(chain::placed)
             .sorted(Placed.BY_TIME.reversed())
             .toList();
   }
 
   /**
-   * Returns the fork. If it is only on an actor that both chains pass through, it gets its link.
+   * Returns where the causes part. If that is only on an actor that both chains pass through, it
+   * gets its link.
    */
-  @Nullable Event link(Event match, List<Placed> triggersCauses, Set<Link> links) {
-    Set<String> shared = triggersCauses.stream().map(Placed::id).collect(Collectors.toSet());
+  @Nullable Placed link(List<Placed> triggersCauses, boolean mayBeMatch) {
+    Set<String> shared = idsOf(triggersCauses);
     Function<Placed, Optional<Placed>> laterStep =
         cause -> triggersCauses.stream().filter(step -> precedesOnActor(cause, step)).findFirst();
-    // The report may leave out a wait that the match's causes, taken alone, would show.
-    Set<String> linked = leadingTo(match.id(), links);
-    linked.add(match.id());
-    Predicate<Placed> isCommon =
-        cause ->
-            linked.contains(cause.id())
-                && (shared.contains(cause.id()) || laterStep.apply(cause).isPresent());
-    Placed fork =
-        latestFirst.stream()
-            .filter(isCommon)
-            .findFirst()
-            .map(byClock -> latestFrom(byClock, isCommon))
-            .orElse(null);
-    if (fork != null && !shared.contains(fork.id())) {
-      String step = laterStep.apply(fork).orElseThrow().id();
-      links.add(new Link(fork.id(), step, Link.Kind.SAME_ACTOR));
+    Placed parting =
+        latest(
+            cause ->
+                (mayBeMatch || !cause.id().equals(match.id()))
+                    && (shared.contains(cause.id()) || laterStep.apply(cause).isPresent()));
+    if (parting != null && !shared.contains(parting.id())) {
+      Event step = laterStep.apply(parting).orElseThrow().event();
+      chain.link(parting.event(), step, Link.Kind.SAME_ACTOR);
     }
-    return fork == null ? null : fork.event();
+    return parting;
+  }
+
+  /** The latest of the match's causes that is among some events. */
+  @Nullable Placed latestOf(List<Placed> events) {
+    Set<String> shared = idsOf(events);
+    return latest(cause -> shared.contains(cause.id()));
+  }
+
+  private @Nullable Placed latest(Predicate<Placed> test) {
+    Set<String> linked = leadingTo(match.id(), chain.links());
+    Predicate<Placed> isCommon = cause -> linked.contains(cause.id()) && test.test(cause);
+    return latestFirst.stream()
+        .filter(isCommon)
+        .findFirst()
+        .map(byClock -> latestFrom(byClock, isCommon))
+        .orElse(null);
+  }
+
+  /**
+   * The fork: the application's first send on the way from where the causes part to the match, or
+   * else its last one before that way.
+   */
+  @Nullable Event ownSendFrom(Placed parting) {
+    List<Link> links = chain.links();
+    Set<String> onWay = Link.reached(links, List.of(parting.id()), Link::from, Link::to);
+    onWay.retainAll(leadingTo(match.id(), links));
+    List<Placed> sends = latestFirst.stream().filter(it -> BuiltIns.isOwnSend(it.event())).toList();
+    List<Placed> sendsOnWay = sends.stream().filter(it -> onWay.contains(it.id())).toList();
+    if (sendsOnWay.isEmpty()) {
+      Set<String> earlier = leadingTo(parting.id(), links);
+      return sends.stream()
+          .filter(it -> earlier.contains(it.id()))
+          .findFirst()
+          .map(Placed::event)
+          .orElse(null);
+    }
+    // Links say which is first, since clocks can tie.
+    List<String> followers =
+        links.stream()
+            .filter(link -> sendsOnWay.stream().anyMatch(it -> it.id().equals(link.from())))
+            .map(Link::to)
+            .toList();
+    Set<String> later = Link.reached(links, followers, Link::from, Link::to);
+    return sendsOnWay.stream()
+        .filter(it -> !later.contains(it.id()))
+        .min(Placed.BY_TIME)
+        .map(Placed::event)
+        .orElse(null);
+  }
+
+  private static Set<String> idsOf(List<Placed> events) {
+    return events.stream().map(Placed::id).collect(Collectors.toSet());
   }
 
   private boolean precedesOnActor(Placed earlier, Placed later) {
@@ -113,29 +169,13 @@ final class Forks {
     return first;
   }
 
-  private static Set<String> leadingTo(String effect, Collection<Link> links) {
-    return reachedFrom(
-        effect,
-        links.stream()
-            .map(link -> new Link(link.to(), link.from(), link.kind()))
-            .collect(Collectors.groupingBy(Link::from)));
-  }
-
-  static Set<String> reachedFrom(String id, Map<String, List<Link>> outOf) {
-    Set<String> reached = new HashSet<>();
-    ArrayDeque<String> next = new ArrayDeque<>(List.of(id));
-    while (!next.isEmpty()) {
-      for (Link link : outOf.getOrDefault(next.remove(), List.of())) {
-        if (reached.add(link.to())) {
-          next.add(link.to());
-        }
-      }
-    }
-    return reached;
+  /** An event, and all from which links lead to it. */
+  static Set<String> leadingTo(String effect, Collection<Link> links) {
+    return Link.reached(links, List.of(effect), Link::to, Link::from);
   }
 
   /** The trigger's own actor may have gone on to cause the match. */
-  void linkIfAfter(Placed trigger, Set<Link> links) {
+  void linkIfAfter(Placed trigger) {
     latestFirst.stream()
         .filter(
             step ->
@@ -143,6 +183,6 @@ final class Forks {
                     ? step.index() > 0
                     : precedesOnActor(trigger, step))
         .min(Placed.BY_TIME)
-        .ifPresent(step -> links.add(new Link(trigger.id(), step.id(), Link.Kind.SAME_ACTOR)));
+        .ifPresent(step -> chain.link(trigger.event(), step.event(), Link.Kind.SAME_ACTOR));
   }
 }

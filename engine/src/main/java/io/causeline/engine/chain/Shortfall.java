@@ -1,5 +1,6 @@
 package io.causeline.engine.chain;
 
+import java.util.stream.Collectors;
 import io.causeline.report.Event;
 import io.causeline.rules.Clause;
 import io.causeline.rules.FieldPattern;
@@ -32,7 +33,8 @@ final class Shortfall {
     boolean hasTime = clause.withinMicros() != Clause.NONE;
     boolean hasSteps = clause.withinSteps() != Clause.NONE;
     if (hasTime && Math.abs(apart) + skew >= clause.withinMicros()) {
-      return "";
+      long late = clause.relation().forward() ? apart - clause.withinMicros() : 0;
+      return late > skew ? " It came " + Summary.distance(late) + " late." : "";
     } else if (clause.count() > 1) {
       return tooFew(match);
     }
@@ -54,6 +56,13 @@ final class Shortfall {
       reasons.add(" But `" + clause.unless().text() + "` happened between them.");
     }
     return reasons.size() == 1 ? reasons.get(0) : "";
+  }
+
+  /** For a match that only refused paths join to the trigger, with the actors on one of those. */
+  static String ofDetour(List<Event> refused) {
+    String names = refused.stream().map(Summary::subject).collect(Collectors.joining(", and by "));
+    return " But no path keeps to the actors that `through` allows"
+        + (refused.isEmpty() ? "." : ": this one leaves them by " + names + ".");
   }
 
   private String tooManySteps(Event match, String trigger) {

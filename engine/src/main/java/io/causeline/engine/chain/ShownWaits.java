@@ -51,6 +51,9 @@ final class ShownWaits {
    */
   long before;
 
+  /** Whether earlier waits, which could not be read, may have had to be shown. */
+  boolean lacksOlder;
+
   /** The clock of the latest wait that is left out, or 0. */
   long leftOutAt;
 
@@ -132,11 +135,12 @@ final class ShownWaits {
   /** Reads no further than {@code last}, of which {@code unread} is the latest cause. */
   private void stopAt(Vertex last, long unread) {
     leftOutAt = last.clock;
-    before = Stamp.UNKNOWN;
+    before = Stamp.NONE;
+    lacksOlder = true;
     if (ThreadKeys.isOfThread(last.type)) {
       OldWaits old = OldWaits.upTo(graph, last, unread, flow.values);
       older = old.found;
-      before = old.whole ? Stamp.NONE : Stamp.UNKNOWN;
+      lacksOlder = !old.whole;
     }
   }
 

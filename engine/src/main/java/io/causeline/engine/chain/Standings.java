@@ -8,8 +8,6 @@ import io.causeline.rules.Relation;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Says how each match of one report stands to its trigger. It searches for no further path. */
@@ -39,15 +37,39 @@ public final class Standings {
     shortfall.firstStep = step;
   }
 
-  Standing of(Event match, @Nullable Event fork, Collection<Link> links) {
+  /**
+   * Describes one match.
+   *
+   * @param parting where its causes part from the trigger's
+   * @param refused null unless only paths that {@code through} refuses join the two. Then the first
+   *     event of each actor that is known to be refused on one
+   */
+  Standing of(
+      Event match,
+      @Nullable Event parting,
+      @Nullable Event fork,
+      @Nullable List<Event> refused,
+      Collection<Link> links) {
     long apart = ChronoUnit.MICROS.between(trigger.time(), match.time());
     Standing.Order order = order(match, apart, links);
     boolean ordered = order == Standing.Order.BEFORE || order == Standing.Order.AFTER;
-    String text = inWords(order, name(match), name(trigger), apart) + whyNot(match, order, apart);
-    return ordered || fork == null
-        ? new Standing(order, null, text)
-        : new Standing(
-            order, fork.id(), text + " The fork is where " + Summary.sentence(fork) + ".");
+    boolean detours = ordered && refused != null;
+    List<Event> outside = ordered && refused != null ? refused : List.of();
+    String text =
+        inWords(order, name(match), name(trigger), apart)
+            + (detours ? Shortfall.ofDetour(outside) : whyNot(match, order, apart));
+    String leaves = outside.isEmpty() ? null : outside.get(0).id();
+    if (parting == null || (ordered && !(detours && clause.relation().backward()))) {
+      return new Standing(order, null, text, null, leaves);
+    } else if (fork == null) {
+      return new Standing(order, null, text, parting.id(), leaves);
+    }
+    return new Standing(
+        order,
+        fork.id(),
+        text + " The fork is where " + Summary.sentence(fork) + ".",
+        fork.id().equals(parting.id()) ? null : parting.id(),
+        leaves);
   }
 
   private String whyNot(Event match, Standing.Order order, long apart) {
@@ -67,10 +89,9 @@ public final class Standings {
   }
 
   private Standing.Order order(Event match, long apart, Collection<Link> links) {
-    Map<String, List<Link>> outOf = links.stream().collect(Collectors.groupingBy(Link::from));
-    if (leads(trigger, match, outOf)) {
+    if (leads(trigger, match, links)) {
       return Standing.Order.AFTER;
-    } else if (leads(match, trigger, outOf)) {
+    } else if (leads(match, trigger, links)) {
       return Standing.Order.BEFORE;
     } else if (violated
         && (clause.relation() == Relation.CONCURRENT_WITH || wouldHaveCounted(apart))) {
@@ -100,14 +121,14 @@ public final class Standings {
         || (violated && order == Standing.Order.AFTER && asksForAnyPath(Relation.FOLLOWED_BY));
   }
 
-  private static boolean leads(Event from, Event to, Map<String, List<Link>> outOf) {
-    return Forks.reachedFrom(from.id(), outOf).contains(to.id());
+  private static boolean leads(Event from, Event to, Collection<Link> links) {
+    return !from.id().equals(to.id()) && Forks.leadingTo(to.id(), links).contains(from.id());
   }
 
   private String inWords(Standing.Order order, String match, String triggers, long apart) {
-    String distance = distance(Math.abs(apart));
+    String distance = Summary.distance(Math.abs(apart));
     String window = isOutsideWindow(order, apart) ? ", outside the window" : "";
-    String head = Character.toUpperCase(match.charAt(0)) + match.substring(1);
+    String head = Summary.capitalized(match);
     return head
         + switch (order) {
           case BEFORE ->
@@ -150,21 +171,9 @@ public final class Standings {
         };
   }
 
-  @SuppressWarnings("ReferenceEquality") // It asks which of the two events this is.
   private String name(Event event) {
-    String what =
-        switch (event.kind()) {
-          case START -> "start";
-          case STOP -> "stop";
-          case FAIL -> "failure";
-          default -> String.valueOf(event.message());
-        };
-    return (event != trigger && what.equals(trigger.message()) ? "the other " : "the ") + what;
-  }
-
-  private static String distance(long micros) {
-    boolean inMillis = micros < 1_000_000;
-    long tenths = inMillis ? (micros + 50) / 100 : (micros + 50_000) / 100_000;
-    return tenths / 10 + "." + tenths % 10 + (inMillis ? " ms" : " s");
+    String name = Summary.name(event);
+    boolean isOther = !event.id().equals(trigger.id()) && name.equals("the " + trigger.message());
+    return isOther ? name.replaceFirst("the ", "the other ") : name;
   }
 }

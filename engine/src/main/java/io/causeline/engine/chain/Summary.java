@@ -21,8 +21,7 @@ public final class Summary {
    */
   public static String of(
       Event trigger, Clause clause, List<Event> matches, boolean stepsRanOut, boolean violated) {
-    String subject = sentence(trigger);
-    subject = subject.substring(0, 1).toUpperCase(Locale.ROOT) + subject.substring(1);
+    String subject = capitalized(sentence(trigger));
     if (clause.isNever()) {
       return subject + ", which must never happen";
     } else if (clause.needsMatch() && !violated && !matches.isEmpty()) {
@@ -99,9 +98,32 @@ public final class Summary {
     return pattern.type() != null ? pattern.type() : pattern.kind().name().toLowerCase(Locale.ROOT);
   }
 
+  static String capitalized(String text) {
+    return text.substring(0, 1).toUpperCase(Locale.ROOT) + text.substring(1);
+  }
+
+  /** Such as "the CaptureAck". */
+  static String name(Event event) {
+    return switch (event.kind()) {
+      case START -> "the start";
+      case STOP -> "the stop";
+      case FAIL -> "the failure";
+      default -> "the " + event.message();
+    };
+  }
+
+  static String distance(long micros) {
+    boolean inMillis = micros < 1_000_000;
+    long tenths = inMillis ? (micros + 50) / 100 : (micros + 50_000) / 100_000;
+    return tenths / 10 + "." + tenths % 10 + (inMillis ? " ms" : " s");
+  }
+
+  static String subject(Event event) {
+    return event.actor() == null ? "thread " + event.thread() : event.actor().replaceFirst("/", " ");
+  }
+
   static String sentence(Event event) {
-    String actor =
-        event.actor() == null ? "thread " + event.thread() : event.actor().replaceFirst("/", " ");
+    String actor = subject(event);
     String message =
         event.message()
             + event.fields().entrySet().stream()

@@ -1,5 +1,8 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.chain.DeadLetters;
+import io.causeline.engine.chain.Matches;
+import io.causeline.engine.chain.Cuts;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.chain.Standings;
@@ -239,15 +242,15 @@ final class Evidence {
     }
     chain.addCauses(trial.record);
     for (LongArrayList path : sequence) {
-      chain.require(!path.isEmpty());
+      chain.require(!path.isEmpty(), Cuts.PATH);
       chain.addPath(path);
     }
     paths.forEach(chain::addPath);
-    chain.require(!lacksPath);
+    chain.require(!lacksPath, Cuts.PATH);
     if (way != null) {
       chain.addPath(way.path());
       chain.addSteps(way.steps(), way.stepsAreInOrder());
-      chain.require(way.whole());
+      chain.require(way.whole(), Cuts.WAY);
     }
     chain.addRecipients(trial.record);
     boolean violated =
@@ -256,12 +259,24 @@ final class Evidence {
     if (check.hasSteps && way != null && way.whole() && !way.steps().isEmpty()) {
       standings.windowBeganWith(chain.event(way.steps().get(0).id));
     }
-    List<Event> matched = addMatches(chain, triggersCauses, trial, matches, standings);
+    Map<Integer, Event> shown = addMatches(chain, trial, matches);
+    List<Event> matched = List.copyOf(shown.values());
+    Map<Integer, Through> refusing =
+        violated ? new Detours(key, orders, trial).addTo(chain, shown.keySet(), settledAt) : Map.of();
+    var relating = new Matches(graph, chain, trigger, triggersCauses, standings);
+    shown.forEach((cell, match) -> relating.relate(match, check.relation, refusing.get(cell)));
     if (clause.needsMatch()) {
       noteUndecidedMatches(trial, matches, settledAt);
     }
     undecidedAt = graph.takeUndecidedInChain();
-    chain.require(undecidedAt == 0);
+    chain.require(undecidedAt == 0, Cuts.UNDECIDED);
+    // What only explains comes last, so that its questions take no rounds from what is owed.
+    if (way != null && violated) {
+      ways.explain(chain, trigger, way, trial, ruling, matched.isEmpty());
+    }
+    DeadLetters.explain(graph, chain, trial.record);
+    graph.takeUndecidedInChain();
+    chain.explainCuts(trigger.id());
     if (clause.needsMatch()) {
       // A later look may find other paths, and a new match's fork lies in the chain that is stored.
       flow.neededByWaits
@@ -325,27 +340,20 @@ final class Evidence {
     }
   }
 
-  private List<Event> addMatches(
-      ChainBuilder chain,
-      ChainBuilder triggersCauses,
-      Trial trial,
-      IntArrayList matches,
-      Standings standings) {
-    List<Event> matched = new ArrayList<>();
-    LongArrayList shown = new LongArrayList();
+  /** Returns the events of those cells that the chain can show. */
+  private Map<Integer, Event> addMatches(ChainBuilder chain, Trial trial, IntArrayList matches) {
+    Map<Integer, Event> shown = new LinkedHashMap<>();
     for (int cell : matches) {
       Event event =
           !trial.check.clause.negated() && chain.isFull() ? null : chain.event(row.id(cell));
-      chain.require(event != null);
+      chain.require(event != null, Cuts.MATCHES);
       if (event != null) {
-        matched.add(event);
-        shown.add(row.id(cell));
+        shown.put(cell, event);
         chain.addCauses(row.id(cell));
         chain.addRecipients(row.id(cell));
       }
     }
-    shown.forEach((long match) -> chain.relate(match, trial.record, triggersCauses, standings));
-    return matched;
+    return shown;
   }
 
   /** The witnesses show that there is a path, and not which, so each is searched for here. */

@@ -300,7 +300,7 @@ final class TriggerLifecycle {
     }
     Doubt doubt = ruling.doubt;
     if (ruling.verdict == Ruling.Verdict.IN_DOUBT
-        && (wasProvedToLackEarlierEvent(trial) || wasProvedAsSuspect(trial))) {
+        && (wasProvedToLackEvent(trial) || wasProvedAsSuspect(trial))) {
       ruling.verdict = Ruling.Verdict.VIOLATED;
     }
     if (ruling.verdict == Ruling.Verdict.VIOLATED) {
@@ -343,11 +343,13 @@ final class TriggerLifecycle {
     flag(trial, doubt, suspect);
   }
 
-  /** A later look may take another way and prove less, and the report must go on growing. */
-  private boolean wasProvedToLackEarlierEvent(Trial trial) {
+  /**
+   * A later look may prove less, by another way or after an entity has moved, and the report must go
+   * on growing.
+   */
+  private boolean wasProvedToLackEvent(Trial trial) {
     return ruling.closed
         && trial.check.clause.needsMatch()
-        && trial.check.relation.backward()
         && TriggerState.of(row.use(trial.use)).isReported()
         && row.notes.get(Keys.code(evidence.reportId(trials.withValues(trial), Row.NO_CELL)))
             != Notes.ABSENT;

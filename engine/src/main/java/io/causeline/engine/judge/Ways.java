@@ -1,5 +1,9 @@
 package io.causeline.engine.judge;
 
+import io.causeline.wire.EventKind;
+import io.causeline.engine.state.Rows;
+import io.causeline.report.Event;
+import io.causeline.engine.chain.Furthest;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Effects;
@@ -94,6 +98,50 @@ final class Ways {
     return new Way(byEffects.path, all, count.doubt() == null, false);
   }
 
+  /**
+   * Says how far the trigger's request got. If no event fits the clause, it also says whether the
+   * actor that owes one has stopped.
+   */
+  void explain(
+      ChainBuilder chain, Event shown, Way way, Trial trial, Ruling ruling, boolean hasNoMatch) {
+    Graph graph = key.graph();
+    Vertex trigger = graph.findForChain(trial.record, trial.clock);
+    boolean causal = trial.check.relation.causal();
+    // Where some events did count, the request got all the way.
+    if (trigger == null || !ruling.counted.isEmpty() || (!causal && key.busyIndex(trial.check) != null)) {
+      return;
+    }
+    long until = ruling.closesAt == Rows.NEVER ? ruling.settledAt : ruling.closesAt;
+    var furthest = new Furthest(graph, chain, shown, until);
+    if (causal || (way.path.isEmpty() && hasNoMatch)) {
+      furthest.addBranches(trigger, record -> mayGiveEvent(record, trial));
+    }
+    if (!hasNoMatch || (ruling.steps != null && ruling.steps.closes(trial.check))) {
+      return;
+    }
+    Vertex reached = way.path.isEmpty() ? null : graph.findForChain(way.path.topLong(), 0);
+    if (reached != null) {
+      furthest.owedBy(reached);
+    } else if (owing(trial).stream().anyMatch(it -> isActor(trigger, it, trial) == Answer.YES)) {
+      furthest.owedBy(trigger);
+    }
+    furthest.addStops();
+  }
+
+  /** An actor that only has to receive the event cannot make it. */
+  private static boolean mayGiveEvent(Vertex record, Trial trial) {
+    return trial.check.clause.target().alternatives().stream()
+            .noneMatch(pattern -> pattern.kind() == EventKind.RECEIVE)
+        && owing(trial).stream().anyMatch(actor -> isActor(record, actor, trial) == Answer.YES);
+  }
+
+  private static Answer isActor(Vertex record, ActorPattern actor, Trial trial) {
+    Object wanted = actor.id() == null ? null : Route.valueOf(actor.id(), trial.bindings);
+    return record.onStrand
+        ? Answer.NO
+        : Route.isActor(record.type.role, record.actorId(), actor, wanted);
+  }
+
   /** The first steps that may be after the trigger. */
   private List<Vertex> possibleSteps(Trial trial, long from, long until) {
     List<Vertex> possible = new ArrayList<>();
@@ -172,11 +220,7 @@ final class Ways {
    * Where any of many actors would do, the way goes on to the first step that the trigger caused.
    */
   private boolean isOf(Vertex record, ActorPattern actor, Trial trial, boolean[] metUnknownId) {
-    Object wanted = actor.id() == null ? null : Route.valueOf(actor.id(), trial.bindings);
-    Answer among =
-        record.onStrand
-            ? Answer.NO
-            : Route.isActor(record.type.role, record.actorId(), actor, wanted);
+    Answer among = isActor(record, actor, trial);
     metUnknownId[0] |= among == Answer.UNKNOWN;
     if (among == Answer.UNKNOWN && record.type.role.provisional()) {
       key.graph().noteUndecidedInChain(record.clock);

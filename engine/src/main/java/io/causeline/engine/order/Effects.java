@@ -1,5 +1,8 @@
 package io.causeline.engine.order;
 
+import io.causeline.wire.RecordKind;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.CrossingRecord;
@@ -78,7 +81,62 @@ public final class Effects {
    */
   public record Found(List<Vertex> records, boolean cutShort) {}
 
+  /**
+   * A record, and what it caused. Each comes after the one that it follows from.
+   *
+   * @param cutShort there may be more
+   */
+  public record Tree(List<Effect> effects, boolean cutShort) {}
+
   private Effects() {}
+
+  /** As {@link #nearest}, without what only comes after the record. */
+  public static Tree causedBy(Graph graph, Vertex record, long until, int limit) {
+    Cone cone = growAcross(graph, record, until, grown -> grown.reached.size() >= limit);
+    Map<Long, Effect> effects = new LinkedHashMap<>();
+    boolean cutShort = mayHaveMore(cone, limit);
+    for (Reached.Visit visit : cone.reached.inOrder.stream().limit(limit).toList()) {
+      Effect from = visit.from == null ? null : effects.get(visit.from.record.id);
+      if (visit.from == null || (from != null && passesCause(from, visit.record))) {
+        // A stream's later steps may hand its element on.
+        cutShort |= visit.record.type.isUndecided() || visit.record.type.hidesCauses();
+        if (visit.from == null || !visit.record.type.isUndecided()) {
+          effects.put(visit.record.id, new Effect(visit.record, from));
+        }
+      }
+    }
+    return new Tree(List.copyOf(effects.values()), cutShort);
+  }
+
+  /** A send causes only its own receives, and a result that is only waited for causes nothing. */
+  private static boolean passesCause(Effect from, Vertex next) {
+    Vertex earlier = from.record;
+    boolean byMessage = next.receivesMessage() && next.cause == earlier.id;
+    if (byMessage && (next.kind() == RecordKind.WAIT || next.type.followsEnd())) {
+      return false;
+    }
+    return from.from != null
+        || earlier.type.causesWhatFollows()
+        || (byMessage && next.causeIndex == 0)
+        || CrossingRecord.isAnyRead(next.type);
+  }
+
+  /** The stop of a record's actor, if that comes within so many steps. */
+  public static @Nullable Vertex stopAfter(Graph graph, Vertex first, long until, int steps) {
+    Cone cone =
+        grow(
+            graph,
+            first,
+            Walk.OWN_FOR_SHOW,
+            until,
+            Integer.MAX_VALUE,
+            grown -> grown.reached.records().filter(it -> it.type.mayBeStep()).count() >= steps);
+    return cone.reached
+        .records()
+        .filter(record -> record.kind() == RecordKind.STOP && record.type.isShown())
+        .findFirst()
+        .orElse(null);
+  }
 
   /**
    * The first few effects of a record. Its step's later sends, which name it too, are among them.

@@ -1,5 +1,8 @@
 package io.causeline.engine.order;
 
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Says that a key must wait for the answers to the questions that its {@link Graph} has noted.
  *
@@ -26,5 +29,20 @@ public final class NotYet extends RuntimeException {
 
   private NotYet() {
     super(null, null, false, false);
+  }
+
+  /** Goes on after an item that must wait, so that one round asks what all of them need. */
+  public static <T> void afterAll(List<T> items, Consumer<T> work) {
+    NotYet waits = null;
+    for (T item : items) {
+      try {
+        work.accept(item);
+      } catch (NotYet question) {
+        waits = question;
+      }
+    }
+    if (waits != null) {
+      throw waits;
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.causeline.engine.order;
 
+import java.util.Collections;
+import java.util.Objects;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
@@ -63,6 +65,37 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
           named.or(Route.isActor(record.type.role, record.actorId(), actors.get(at), ids.get(at)));
     }
     return named;
+  }
+
+  /**
+   * Whether no path between two events may pass a record. {@link Passage} decides that for a
+   * search. This asks nothing, and is false wherever that would have to.
+   *
+   * @param nearCrossing a crossing may let threads and streams pass
+   */
+  public boolean surelyRefuses(Vertex record, Vertex from, Vertex to, boolean nearCrossing) {
+    Role.Nature nature = record.type.role.nature();
+    return !record.type.isTransport()
+        && !(nearCrossing && (nature == Role.Nature.THREAD || nature == Role.Nature.OPAQUE))
+        && names(record) == Answer.NO
+        && !mayBeOneActor(record, from)
+        && !mayBeOneActor(record, to);
+  }
+
+  private static boolean mayBeOneActor(Vertex record, Vertex end) {
+    Role one = record.type.role;
+    Role other = end.type.role;
+    if (one.nature() == Role.Nature.THREAD && other.nature() == Role.Nature.THREAD) {
+      return record.node() == end.node() && Objects.equals(record.actorId(), end.actorId());
+    }
+    boolean idsTell =
+        one.idScheme() == other.idScheme()
+            && one.idComparable()
+            && other.idComparable()
+            && !one.mayActForAnother()
+            && !other.mayActForAnother();
+    return record.namesakes() == end.namesakes()
+        || (!idsTell && !Collections.disjoint(one.kinds(), other.kinds()));
   }
 
   /** Whether it surely names the entity that has this identity. */

@@ -20,6 +20,7 @@ record Focus(String event, List<Event> events, List<Link> links, boolean complet
     List<Event> named = named(wanted, story);
     String event = named.get(named.size() - 1).id();
     ChainBuilder causes = linking.causesOf(recordsOf(event, story).get(0));
+    causes.explainCuts(event);
     return of(event, causes, Link::to, Link::from, causes.isComplete());
   }
 

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -77,8 +76,8 @@ final class Linking {
     return whenAnswered(
         () -> {
           ChainBuilder chain = newChain(matches);
-          forEachAtOnce(matches, match -> chain.addCauses(match.id, causes));
-          forEachAtOnce(receives(followers.await()), it -> chain.addCauses(it.id, 1));
+          NotYet.afterAll(matches, match -> chain.addCauses(match.id, causes));
+          NotYet.afterAll(receives(followers.await()), it -> chain.addCauses(it.id, 1));
           matches.stream()
               .filter(Linking::isOwnStep)
               .collect(Collectors.groupingBy(it -> List.of(it.actor, (long) it.node())))
@@ -108,7 +107,7 @@ final class Linking {
           List<Vertex> first = find(records);
           ChainBuilder chain = newChain(first);
           List<Vertex> all = new ArrayList<>(first);
-          forEachAtOnce(
+          NotYet.afterAll(
               first,
               it -> {
                 Effects.Found found = Effects.nearest(graph, it, until, ChainBuilder.EVENTS_MAX);
@@ -117,7 +116,7 @@ final class Linking {
               });
           all.removeIf(it -> !isOnAWay(it));
           all.sort(Vertex.BY_CLOCK);
-          forEachAtOnce(all, it -> chain.addCauses(it.id, 1));
+          NotYet.afterAll(all, it -> chain.addCauses(it.id, 1));
           return chain;
         });
   }
@@ -159,21 +158,6 @@ final class Linking {
 
   private ChainBuilder newChain(List<Vertex> byClock) {
     return new ChainBuilder(graph, byClock.isEmpty() ? 0 : byClock.get(0).clock, flow);
-  }
-
-  /** Goes on after a record that must wait, so that one round asks what all of them need. */
-  private static void forEachAtOnce(List<Vertex> records, Consumer<Vertex> work) {
-    NotYet waits = null;
-    for (Vertex record : records) {
-      try {
-        work.accept(record);
-      } catch (NotYet question) {
-        waits = question;
-      }
-    }
-    if (waits != null) {
-      throw waits;
-    }
   }
 
   private <T> T whenAnswered(Supplier<T> work) {

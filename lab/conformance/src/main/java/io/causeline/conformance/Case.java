@@ -155,6 +155,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
               verifier.check(first, edits.ofFirst(claims), Disguise.key(), null), agents.leaps));
     }
     faults.addAll(monitors.ledger.faults);
+    claims.reports().forEach(report -> faults.addAll(Reasons.lackedBy(report)));
     List<RuleSet> editions =
         edits == null
             ? List.of(ruleSet)

@@ -22,6 +22,9 @@ class RareCasesTest {
     "196100000184, a loss leaves a race several sets of values",
     "12400003823, one of two twins closes a window of steps",
     "140010059774, calls leave the order of the nearest matches unknown",
+    "12400003313, a fork lies behind a wait that only another match shows",
+    "102400003235, so does the only one",
+    "167400004629, a hot key's late match is ordered after its trigger",
     "167015002547, an early read has a lower clock than its write"
   })
   void passes(long seed, String what) {

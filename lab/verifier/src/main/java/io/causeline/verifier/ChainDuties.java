@@ -149,17 +149,35 @@ final class ChainDuties {
         "a matching event that is not ordered before the trigger");
     requireCounted();
     if (shown.length > 2 * MATCHES_SHOWN
-        && shown.length > (hasEarlierExit() ? 3 : 2) * MATCHES_SHOWN) {
+        && shown.length > 2 * MATCHES_SHOWN + mayBeOrderedByExits(shown)) {
       lacking.add("it shows " + shown.length + " matches that are not ordered before the trigger");
     }
   }
 
   /**
-   * The monitors then cannot tell which matches are ordered, and show the nearest of both sorts.
+   * Counts the matches, up to three, after which an exit may be the crossing that was read before
+   * the trigger. The monitors cannot tell whether those are ordered, and show as many more.
    */
-  private boolean hasEarlierExit() {
-    return IntStream.range(0, run.size)
-        .anyMatch(event -> run.isExit(event) && run.time(event) <= run.time(trigger));
+  private long mayBeOrderedByExits(int[] matches) {
+    long lastRead =
+        IntStream.range(0, run.size)
+            .filter(event -> run.received(event) != Run.NONE && run.isExit(run.received(event)))
+            .filter(read -> leads(read, trigger))
+            .mapToLong(run::time)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    int[] exits =
+        IntStream.range(0, run.size)
+            .filter(event -> run.isExit(event) && run.time(event) - desk.tolerance() <= lastRead)
+            .toArray();
+    return Arrays.stream(matches)
+        .filter(match -> Arrays.stream(exits).anyMatch(exit -> leads(match, exit)))
+        .limit(MATCHES_SHOWN)
+        .count();
+  }
+
+  private boolean leads(int event, int later) {
+    return event == later || desk.order().before(event, later);
   }
 
   /** Too few counted, and the chain must show each of them. */

@@ -1,5 +1,8 @@
 package io.causeline.verifier;
 
+import org.jspecify.annotations.Nullable;
+import io.causeline.truth.EventKind;
+import io.causeline.report.Remark;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
@@ -9,10 +12,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Checks what a report says beside its links: who received a send, a match's order, its fork. */
+/** Checks what a report says beside its links: recipients, orders, forks and remarks. */
 final class Explanations {
   private final Report report;
   private final Chain chain;
+  private final Inquiry inquiry;
   private final Descriptions descriptions;
   private final OwedCauses owed;
   private final Run run;
@@ -23,7 +27,8 @@ final class Explanations {
   /** An unknown id is never taken to equal another, but how an id is hashed makes no difference. */
   private final IntSet nameless = new IntOpenHashSet();
 
-  Explanations(Report report, Chain chain, OwedCauses owed, Descriptions descriptions) {
+  Explanations(Report report, Chain chain, Inquiry inquiry, OwedCauses owed, Descriptions descriptions) {
+    this.inquiry = inquiry;
     this.owed = owed;
     this.report = report;
     this.chain = chain;
@@ -51,6 +56,7 @@ final class Explanations {
       if (described.standing() != null) {
         checkStanding(event, described.standing(), described.causesCutShort());
       }
+      described.remarks().forEach(remark -> checkRemark(event, remark));
     }
     return faults;
   }
@@ -67,15 +73,65 @@ final class Explanations {
       untrue("its match is not " + standing.order() + ", as it says", match);
     } else if (standing.order() != Standing.Order.BEFORE
         && standing.order() != Standing.Order.AFTER) {
-      checkFork(match, standing, cutShort);
+      checkParting(match, standing, !cutShort);
+    } else if (standing.partsAt() != null) {
+      // Only the allowed paths count here, so a later event may be common to both chains.
+      checkParting(match, standing, false);
+    }
+    checkFork(match, placed(standing.fork()), placed(standing.parting()));
+    checkLeaving(match, placed(standing.leaves()));
+  }
+
+  /** {@link Run#NONE} also for a pool's, a server's or a stream's event, which no log holds. */
+  private int placed(@Nullable String id) {
+    return id == null ? Run.NONE : chain.event(id);
+  }
+
+  private void checkFork(int match, int fork, int parting) {
+    if (fork != Run.NONE
+        && parting != Run.NONE
+        && !(run.isSend(fork)
+            && leadsTo(fork, match)
+            && (leadsTo(parting, fork) || leadsTo(fork, parting)))) {
+      untrue("its fork is no send on the way to its match", fork);
     }
   }
 
-  /** Of two possible forks that are in no order, either may be called the latest. */
-  private void checkFork(int match, Standing standing, boolean cutShort) {
-    int fork = standing.fork() == null ? Run.NONE : chain.event(standing.fork());
-    if (standing.fork() != null && fork == Run.NONE) {
-      // It is a pool's, a server's or a stream's event, which no log holds.
+  private void checkLeaving(int match, int leaving) {
+    if (leaving == Run.NONE) {
+      return;
+    }
+    boolean backward = inquiry.plan.clause().relation().backward();
+    if (!leadsTo(backward ? match : trigger, leaving)
+        || !leadsTo(leaving, backward ? trigger : match)) {
+      untrue("no path between its trigger and its match passes", leaving);
+    } else if (inquiry.matches(match).stream()
+        .anyMatch(
+            values ->
+                inquiry.related(match, values)
+                    || inquiry.passable(match, values.bindings()).test(run.lane(leaving)))) {
+      untrue("`through` does not refuse the way by", leaving);
+    }
+  }
+
+  private void checkRemark(int event, Remark remark) {
+    if (remark.kind() == Remark.Kind.END && run.kind(event) != EventKind.STOP) {
+      untrue("no actor ends at", event);
+    } else if (remark.kind() == Remark.Kind.FURTHEST && !leadsTo(trigger, event)) {
+      untrue("its trigger does not lead to", event);
+    } else if (remark.kind() == Remark.Kind.CUT && report.complete() && !hasGrown()) {
+      untrue("it is complete, and yet cut at", event);
+    }
+  }
+
+  private boolean hasGrown() {
+    return report.events().stream().anyMatch(event -> event.time().isAfter(report.settledAt()));
+  }
+
+  /** Of two common events that are in no order, either may be called the latest. */
+  private void checkParting(int match, Standing standing, boolean isLatest) {
+    int fork = placed(standing.partsAt());
+    if (standing.partsAt() != null && fork == Run.NONE) {
       return;
     } else if (fork != Run.NONE
         && !(leadsTo(fork, match) && (fork == trigger || order.before(fork, trigger)))) {
@@ -84,7 +140,7 @@ final class Explanations {
     } else if (fork != Run.NONE && !leadsTo(fork, trigger)) {
       lack("the link to the trigger's chain from its fork", fork);
     }
-    if (!report.complete() || cutShort) {
+    if (!report.complete() || !isLatest) {
       return;
     }
     IntSet ofTrigger = withCauses(trigger);

@@ -284,7 +284,7 @@ final class Inquiry {
     return excused;
   }
 
-  private IntPredicate passable(int event, @Nullable Object[] bindings) {
+  IntPredicate passable(int event, @Nullable Object[] bindings) {
     if (plan.through().isEmpty()) {
       return Order.ANY_LANE;
     }

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.BuiltIns;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
@@ -56,16 +57,24 @@ final class ChainShape {
       Event match = events.get(id);
       Standing standing = match == null ? null : match.standing();
       if (match != null && standing != null) {
-        shapes.add(describe(match) + where(match, standing, events.get(standing.fork())));
+        shapes.add(describe(match) + where(match, standing, forkOf(standing, events)));
       }
     }
     return List.copyOf(shapes);
   }
 
+  /** Where the causes part, unless that is at a callback, whose place depends on timing. */
+  private static @Nullable Event forkOf(Standing standing, Map<String, Event> events) {
+    Event parting = events.get(standing.parting());
+    return parting == null || BuiltIns.isNameless(parting) ? events.get(standing.fork()) : parting;
+  }
+
   /** A match that comes later may be reported before anyone has received it. */
   private static String where(Event match, Standing standing, @Nullable Event fork) {
     String to = match.to().isEmpty() ? "" : " to " + kindOf(match.to().get(0));
-    return switch (standing.order()) {
+    // A race that a refused path has ordered by accident is the same bug as one that none has.
+    boolean byAccident = standing.order() == Standing.Order.BEFORE && standing.leaves() != null;
+    return switch (byAccident ? Standing.Order.EARLIER : standing.order()) {
       case BEFORE -> ", before it";
       case AFTER, LATER -> AFTER_IT;
       case CONCURRENT, EARLIER ->

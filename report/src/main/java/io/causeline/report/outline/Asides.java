@@ -51,7 +51,7 @@ final class Asides {
   }
 
   private void add(List<Integer> events, String inCommon) {
-    if (events.size() >= EVENTS_LEAST && events.stream().anyMatch(hops::get)) {
+    if (events.size() >= EVENTS_LEAST && events.stream().filter(hops::get).count() > 1) {
       Aside aside = new Aside(events.get(0), inCommon);
       events.forEach(event -> byEvent.put(event, aside));
     }

@@ -2,6 +2,7 @@ package io.causeline.report.outline;
 
 import static io.causeline.report.outline.ChainGraph.NONE;
 
+import io.causeline.report.Remark;
 import io.causeline.report.BuiltIns;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
@@ -47,6 +48,30 @@ final class Marks {
         set(ofVerdict, standing.parting());
       }
     }
+    addRemarks();
+  }
+
+  /** Many events can be cut for one reason, and only the latest of them is sure to be shown. */
+  private void addRemarks() {
+    Map<String, Integer> latestCuts = new HashMap<>();
+    for (int place = 0; place < chain.size(); place++) {
+      Event event = chain.get(place);
+      for (Remark remark : event.remarks()) {
+        switch (remark.kind()) {
+          case CUT -> latestCuts.put(remark.text(), place);
+          case FURTHEST -> mark(event.id(), Part.FURTHEST);
+          case END -> mark(event.id(), Part.END);
+          case MEANT_FOR -> kept.set(place);
+          case NODE_END -> {}
+        }
+        if (remark.kind() == Remark.Kind.CUT || remark.kind() == Remark.Kind.MEANT_FOR) {
+          notes.merge(place, remark.text(), (one, other) -> one + "; " + other);
+        } else {
+          why.add(remark.text());
+        }
+      }
+    }
+    latestCuts.values().forEach(kept::set);
   }
 
   Marks(ChainGraph chain, Story story) {
@@ -58,6 +83,7 @@ final class Marks {
         set(kept, match);
       }
     }
+    addRemarks();
   }
 
   private void mark(@Nullable String id, Part part) {

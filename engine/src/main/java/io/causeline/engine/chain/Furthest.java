@@ -1,0 +1,175 @@
+package io.causeline.engine.chain;
+
+import java.util.function.Predicate;
+import io.causeline.engine.order.Effect;
+import io.causeline.engine.order.Effects;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.NotYet;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.Event;
+import io.causeline.report.NodeState;
+import io.causeline.report.Remark;
+import io.causeline.report.Times;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.RecordKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Says why a later event is missing: how far the trigger's request got, and who had stopped. */
+public final class Furthest {
+  /** One request of Ditto's has about 300. */
+  private static final int EFFECTS_MAX = 600;
+
+  private static final int BRANCHES_SHOWN = 3;
+
+  /** An actor that took more steps than these was not kept from its work by its stop. */
+  private static final int STEPS_BEFORE_A_STOP = 11;
+
+  private final Graph graph;
+  private final ChainBuilder chain;
+  private final Event trigger;
+  private final long until;
+
+  /** The places from which the missing event should have come. */
+  private final List<Vertex> stuck = new ArrayList<>();
+
+  /** {@code until} is when the window closed. */
+  public Furthest(Graph graph, ChainBuilder chain, Event trigger, long until) {
+    this.graph = graph;
+    this.chain = chain;
+    this.trigger = trigger;
+    this.until = until;
+  }
+
+  /** Names a record of the actor that owes the event, which the chain shows already. */
+  public void owedBy(Vertex record) {
+    stuck.add(record);
+  }
+
+  /**
+   * Adds the ways to where the request's branches end: first those that end badly, and then the
+   * longest. If it has reached an actor that {@code owes} the event, only those from there count.
+   */
+  public void addBranches(Vertex first, Predicate<Vertex> owes) {
+    Effects.Tree tree = Effects.causedBy(graph, first, until, EFFECTS_MAX);
+    Map<Effect, Integer> depths = new HashMap<>();
+    Set<Effect> leadingOn = new HashSet<>();
+    Set<Effect> fromOwing = new HashSet<>();
+    for (Effect effect : tree.effects()) {
+      boolean isOwn = effect.from != null && isApplications(effect.record);
+      depths.put(effect, depths.getOrDefault(effect.from, 0) + (isOwn ? 1 : 0));
+      if (fromOwing.contains(effect.from) || (isOwn && owes.test(effect.record))) {
+        fromOwing.add(effect);
+      }
+      for (Effect at = effect.from; isOwn && at != null && leadingOn.add(at); ) {
+        at = at.from;
+      }
+    }
+    List<Effect> ends =
+        tree.effects().stream()
+            .filter(it -> it.from != null && isApplications(it.record))
+            .filter(it -> isTrouble(it.record) || !leadingOn.contains(it))
+            .filter(it -> isTrouble(it.record) || fromOwing.isEmpty() || fromOwing.contains(it))
+            .sorted(
+                Comparator.comparing((Effect it) -> !isTrouble(it.record))
+                    .thenComparing(it -> -depths.getOrDefault(it, 0))
+                    .thenComparing(it -> it.record, Vertex.BY_CLOCK.reversed()))
+            .limit(BRANCHES_SHOWN)
+            .toList();
+    for (Effect end : ends) {
+      addBranch(end, !tree.cutShort() && !leadingOn.contains(end));
+    }
+    if (ends.isEmpty() && !tree.cutShort()) {
+      chain.remark(
+          trigger.id(),
+          Remark.Kind.FURTHEST,
+          first.type.event() == EventKind.SEND && tree.effects().size() == 1
+              ? "No receive of " + Summary.name(trigger) + " was recorded in the window."
+              : "Nothing was seen to come of " + Summary.name(trigger) + " in the window.");
+    }
+  }
+
+  private void addBranch(Effect end, boolean isLast) {
+    chain.addPath(end.path());
+    Event shown = chain.event(end.record.id);
+    if (shown == null) {
+      return;
+    }
+    chain.remark(
+        shown.id(),
+        Remark.Kind.FURTHEST,
+        "%s got as far as this: %s.%s"
+            .formatted(
+                Summary.capitalized(Summary.name(trigger)),
+                Summary.sentence(shown),
+                isLast && !isTrouble(end.record)
+                    ? " Nothing was seen to come of that in the window."
+                    : ""));
+    // A callback is in no actor's order, so its actor's stop follows the step that set it up.
+    Effect step = end;
+    while (step != null && (step.record.onStrand || step.record.actor != end.record.actor)) {
+      step = step.from;
+    }
+    stuck.add(step == null ? end.record : step.record);
+  }
+
+  /** Whether a record is an event that the application would know by name. */
+  private static boolean isApplications(Vertex record) {
+    EventKind kind = record.type.event();
+    boolean isMessage = kind == EventKind.SEND || kind == EventKind.RECEIVE;
+    return CrossingRecord.isWrite(record.type)
+        || (record.type.isShown()
+            && kind != EventKind.START
+            && kind != EventKind.STOP
+            && !record.type.role.isFrameworks()
+            && (!isMessage
+                || CrossingRecord.isAnyRead(record.type)
+                || (record.type.shape != null && !record.type.shape.name().startsWith("("))));
+  }
+
+  private static boolean isTrouble(Vertex record) {
+    EventKind kind = record.type.event();
+    return kind == EventKind.FAIL || kind == EventKind.DEAD_LETTER || kind == EventKind.UNHANDLED;
+  }
+
+  /** Adds the stops of those actors, or else says that their nodes had stopped. */
+  public void addStops() {
+    NotYet.afterAll(stuck, this::addStop);
+  }
+
+  private void addStop(Vertex record) {
+    Vertex stop =
+        record.onStrand ? null : Effects.stopAfter(graph, record, until, STEPS_BEFORE_A_STOP);
+    Event shown = stop == null || stop.type.isUndecided() ? null : chain.event(stop.id);
+    if (stop != null && shown != null) {
+      chain.addSteps(List.of(record, stop), true);
+      chain.addNearestCauses(stop.id);
+      chain.remark(
+          shown.id(),
+          Remark.Kind.END,
+          "%s %s after %s, before the window closed."
+              .formatted(Summary.sentence(shown), since(stop.clock), Summary.name(trigger)));
+    }
+    NodeState node = graph.roster.get(record.node());
+    if (node != null
+        && node.hasEnded()
+        && node.since() <= until
+        && record.kind() != RecordKind.DEAD_LETTER) {
+      chain.remark(
+          trigger.id(),
+          Remark.Kind.NODE_END,
+          "The node %s had stopped by %s after %s, before the window closed."
+              .formatted(node.name(), since(node.since()), Summary.name(trigger)));
+    }
+  }
+
+  private String since(long clock) {
+    return Summary.distance(Math.max(0, clock - Times.micros(trigger.time())));
+  }
+}

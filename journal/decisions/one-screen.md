@@ -1,0 +1,34 @@
+# A report on one screen
+
+## The problem
+
+On Eclipse Ditto a report printed 165 to 251 rows of its 287 to 473 events. Three quarters were callbacks and completions, and one report in three also held
+238 events of an earlier request, behind a cached future. The text, the page and Mermaid each folded in their own way. The page folded by position, and hid a faulty send.
+
+## Where to fold
+
+| Option | Verdict |
+|---|---|
+| Store less | No. The chain is the proof, and the verifier owes each cause |
+| Store an outline beside the chain | No. Old reports would have none, a report that grows would need a new one, and each better fold would be a new format |
+| Make it from the stored chain, for each reader | Chosen. It is `report.outline`, and knows only events and links |
+| Give it with every `GET reports/ID` | Tried. The audit compares a report by every path, rightly, so it comes only with `outline=true` |
+
+## What gets a row
+
+A **hop** is any event but a nameless one (a callback, a completion, a task, an element) or a receive from which the chain goes on. A timer's send is a hop, since a delay is often the bug.
+Folding only the nameless events would leave about 45 rows of Ditto's, so a receive shares its send's row too. That also halves the lab's reports.
+
+Hops then compete for 24 rows. Those that follow a marked event go first, nearest first, and the past that both branches share stops at 16 rows.
+A line that would hide one hop shows it instead.
+
+- **A shortest path was our first idea, and is wrong for futures.** Each callback is linked to the step that set it up, so the shortest way from a fork to its trigger skips every hop between. All hops between two marks compete instead.
+- **Another request is told by structure, not by names or clocks.** From each marked event we go back by what set its step or callback up, and not by what it read. What follows from none of those roots is other work.
+  Following the latest predecessor instead would make an I/O thread's completion the root, and the request itself the other work.
+- **Loops got a line each, with no limit.** The property test drew a chain with 37 rows that way. Where loops' lines overflow, they now compete as other hops do.
+- A loop's line once hid a single hop of a 13-row report, between two callbacks that looked alike. It now needs two.
+
+## Links
+
+A link between two rows is the chain's own, or a path with its hidden events. A path that the others imply is left out, so one row leads to another if and only if it does in the chain.
+`OutlineAudit` checks both directions for every report and story that `verify` or the property test reads. Since those chains are short, `OutlineAuditTest` draws 1,500 of up to 500 events.

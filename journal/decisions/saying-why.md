@@ -1,0 +1,50 @@
+# Forks that are sends, and reasons that are true
+
+## The problem
+
+A report could be right and still point at nothing (user-2, user-5, user-6). Under `through` it had no fork. Behind futures its fork was a `(callback)`.
+A broken `must cause` showed only its trigger, a dead letter named nobody, and "incomplete" named no row.
+
+## The fork
+
+The latest event that both chains share is still found as before, and is stored as `parting`. The verifier checks it as strictly as it did the fork.
+The fork is now the application's first send on the way from there to the match.
+
+| Option | On Ditto's race |
+|---|---|
+| The shared event itself | `(callback)` |
+| The last own send before it | `PolicyId`, a look-up that the publication happened to need |
+| The first own send after it, on the match's side | `PublishWithAck`. Chosen. The second option remains for a match with no such send |
+
+So a fork need not come before the trigger. It is the send that nothing waited for. Groups still go by `parting`, so that mutes survive the upgrade, unless that is a callback.
+
+## Under `through`
+
+If the match itself comes before the trigger, it is the latest shared event, and so there was no fork.
+
+- Leaving out only the match fails. On Ditto the policy's supervisor passes the request on, and later passes the cache's look-up on, so the fork would be there.
+- So the trigger's causes are followed back only as far as allowed actors. If those share nothing with the match, the latest shared cause counts.
+- The chain often lacked the path, since an actor's earlier steps are no causes. It is now searched for, for the three nearest matches, where the order is known to exist. The verdict and its assumption have mostly asked that already.
+- Of the chain's paths, the one that enters the fewest refused actors is described. A thread or a stream is named only in a chain with no crossing, since a crossing may let it pass.
+
+A race that is ordered by accident now shares a group with the same race that is not.
+
+## A missing later event
+
+The trigger's effects are followed to the window's end, up to 600 records, and three ends are shown: failures, dead letters and unhandled messages first, and then the longest branches.
+One end would often be a metric's. The cone of effects also holds the later sends of the trigger's own step, and whoever only waited for a result, so those are filtered out.
+"Nothing was seen to come of that" is said only if the cone is whole.
+
+These questions come last. A chain gives up on old records after 48 rounds, and what only explains must not use those up. Nothing that explains can make a chain incomplete.
+
+## Dead letters
+
+The agent already wrote which end a dead letter had found, for the order. The chain now follows that link, and adds the stop's causes as far as where they join the chain.
+An end that the agent has forgotten is known only by its name's code. Finding it is a search that can exceed a trigger's budget, and so could turn a report into a gap. It is not made.
+
+## Two rare seeds
+
+| Seed | Cause | Fix |
+|---|---|---|
+| seed-12400003313 | The fork was sought among the match's causes as they are built alone. The report can show a wait that those leave out, because another match led to it | The report's own cause links count too |
+| seed-167400004629 | We first guessed the hot key's index, but the key was not busy. The entity had moved, so a later look at the reported trigger was in doubt, and a trigger in doubt does not grow | A report that was proved goes on growing, as it did for earlier events |
