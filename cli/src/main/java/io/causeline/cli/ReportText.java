@@ -1,13 +1,11 @@
 package io.causeline.cli;
 
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import io.causeline.report.Remark;
 import io.causeline.api.export.ChainLayout;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
 import io.causeline.report.Incident;
+import io.causeline.report.Remark;
 import io.causeline.report.Report;
 import io.causeline.report.Trace;
 import io.causeline.report.Triage;
@@ -16,8 +14,10 @@ import io.causeline.report.outline.Outline;
 import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

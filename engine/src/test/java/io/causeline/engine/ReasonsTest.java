@@ -34,7 +34,8 @@ class ReasonsTest {
   ReasonsTest() throws RuleException {}
 
   private static Scene releaseMust(String clause) throws RuleException {
-    return new Scene("rule r { when Dock sends Release(shipment: s) must %s within 5s }".formatted(clause));
+    return new Scene(
+        "rule r { when Dock sends Release(shipment: s) must %s within 5s }".formatted(clause));
   }
 
   private Report report() {
@@ -70,7 +71,10 @@ class ReasonsTest {
     scene.west.start("Payment", 7).receives(capture).sends(new Ack(7));
     scene.east.start("Dock", 1).receives(scene.east.task(other).sends("go")).sends(new Release(7));
 
-    assertThat(marked(report(), Outline.Part.FORK)).singleElement().asString().endsWith("SEND Capture");
+    assertThat(marked(report(), Outline.Part.FORK))
+        .singleElement()
+        .asString()
+        .endsWith("SEND Capture");
   }
 
   @Test
@@ -180,7 +184,10 @@ class ReasonsTest {
     scene.east.thread("dispatcher").loses(release(), end);
     Report report = report();
 
-    assertThat(marked(report, Outline.Part.FURTHEST)).singleElement().asString().endsWith("DEAD_LETTER Release");
+    assertThat(marked(report, Outline.Part.FURTHEST))
+        .singleElement()
+        .asString()
+        .endsWith("DEAD_LETTER Release");
     assertThat(marked(report, Outline.Part.END)).containsExactly("Truck/7 STOP null");
     assertThat(why(report)).contains("was meant for Truck 7, which had stopped 2.0 s before.");
     assertThat(Freight.chain(report)).as("why it stopped").contains("Truck/7 RECEIVE String");

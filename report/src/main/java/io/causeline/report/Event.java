@@ -127,7 +127,10 @@ public record Event(
   }
 
   private Event placed(
-      @Nullable Trace span, @Nullable String itsService, @Nullable String itsVersion, List<Remark> said) {
+      @Nullable Trace span,
+      @Nullable String itsService,
+      @Nullable String itsVersion,
+      List<Remark> said) {
     return new Event(
         id,
         kind,

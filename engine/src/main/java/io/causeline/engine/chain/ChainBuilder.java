@@ -1,7 +1,5 @@
 package io.causeline.engine.chain;
 
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
@@ -36,8 +34,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,7 +227,8 @@ public final class ChainBuilder {
 
   /** Puts a marked event in the place of the plain one. */
   void replace(Event marked) {
-    events.computeIfPresent(marked.id(), (id, old) -> new Placed(marked, old.record(), old.index()));
+    events.computeIfPresent(
+        marked.id(), (id, old) -> new Placed(marked, old.record(), old.index()));
   }
 
   /** Adds a record's own event. Returns null if the record is gone. */
@@ -239,8 +240,8 @@ public final class ChainBuilder {
   }
 
   /**
-   * Names those who received a send at once. Their receives do not become events of the chain, but a
-   * dead letter does.
+   * Names those who received a send at once. Their receives do not become events of the chain, but
+   * a dead letter does.
    */
   public void addRecipients(long record) {
     Vertex send = find(record);
@@ -250,8 +251,7 @@ public final class ChainBuilder {
     }
     List<Vertex> receives = Effects.promptReceives(graph, send);
     recipients.put(
-        shown.id(),
-        receives.stream().map(it -> describe("", it, kindOf(it), it).who()).toList());
+        shown.id(), receives.stream().map(it -> describe("", it, kindOf(it), it).who()).toList());
     receives.stream()
         .filter(receive -> receive.kind() == RecordKind.DEAD_LETTER)
         .limit(1)

@@ -20,7 +20,9 @@ public final class Cuts {
 
   /** {@code stage} is null if the agent did not say. */
   static String inStream(@Nullable String stage) {
-    return "its causes are not followed through " + (stage == null ? "" : stage + " in ") + "its stream";
+    return "its causes are not followed through "
+        + (stage == null ? "" : stage + " in ")
+        + "its stream";
   }
 
   static String lostOn(String node) {

@@ -1,11 +1,11 @@
 package io.causeline.engine.chain;
 
-import io.causeline.report.BuiltIns;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.report.BuiltIns;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.wire.EventKind;

@@ -1,6 +1,5 @@
 package io.causeline.engine.chain;
 
-import java.util.function.Predicate;
 import io.causeline.engine.order.Effect;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Says why a later event is missing: how far the trigger's request got, and who had stopped. */
 public final class Furthest {

@@ -1,6 +1,5 @@
 package io.causeline.engine.chain;
 
-import java.util.stream.Collectors;
 import io.causeline.report.Event;
 import io.causeline.rules.Clause;
 import io.causeline.rules.FieldPattern;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Says why a match that is in the right order with its trigger has not made the clause hold. */

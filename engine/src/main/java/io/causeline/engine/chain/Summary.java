@@ -119,7 +119,9 @@ public final class Summary {
   }
 
   static String subject(Event event) {
-    return event.actor() == null ? "thread " + event.thread() : event.actor().replaceFirst("/", " ");
+    return event.actor() == null
+        ? "thread " + event.thread()
+        : event.actor().replaceFirst("/", " ");
   }
 
   static String sentence(Event event) {

@@ -1,10 +1,10 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.chain.DeadLetters;
-import io.causeline.engine.chain.Matches;
-import io.causeline.engine.chain.Cuts;
 import io.causeline.engine.chain.ChainBuilder;
+import io.causeline.engine.chain.Cuts;
+import io.causeline.engine.chain.DeadLetters;
 import io.causeline.engine.chain.Flow;
+import io.causeline.engine.chain.Matches;
 import io.causeline.engine.chain.Standings;
 import io.causeline.engine.chain.Summary;
 import io.causeline.engine.gap.Ids;
@@ -262,7 +262,9 @@ final class Evidence {
     Map<Integer, Event> shown = addMatches(chain, trial, matches);
     List<Event> matched = List.copyOf(shown.values());
     Map<Integer, Through> refusing =
-        violated ? new Detours(key, orders, trial).addTo(chain, shown.keySet(), settledAt) : Map.of();
+        violated
+            ? new Detours(key, orders, trial).addTo(chain, shown.keySet(), settledAt)
+            : Map.of();
     var relating = new Matches(graph, chain, trigger, triggersCauses, standings);
     shown.forEach((cell, match) -> relating.relate(match, check.relation, refusing.get(cell)));
     if (clause.needsMatch()) {

@@ -344,8 +344,8 @@ final class TriggerLifecycle {
   }
 
   /**
-   * A later look may prove less, by another way or after an entity has moved, and the report must go
-   * on growing.
+   * A later look may prove less, by another way or after an entity has moved, and the report must
+   * go on growing.
    */
   private boolean wasProvedToLackEvent(Trial trial) {
     return ruling.closed

@@ -1,10 +1,7 @@
 package io.causeline.engine.judge;
 
-import io.causeline.wire.EventKind;
-import io.causeline.engine.state.Rows;
-import io.causeline.report.Event;
-import io.causeline.engine.chain.Furthest;
 import io.causeline.engine.chain.ChainBuilder;
+import io.causeline.engine.chain.Furthest;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
@@ -14,8 +11,11 @@ import io.causeline.engine.order.Steps;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.state.Rows;
+import io.causeline.report.Event;
 import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Pattern;
+import io.causeline.wire.EventKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -108,7 +108,9 @@ final class Ways {
     Vertex trigger = graph.findForChain(trial.record, trial.clock);
     boolean causal = trial.check.relation.causal();
     // Where some events did count, the request got all the way.
-    if (trigger == null || !ruling.counted.isEmpty() || (!causal && key.busyIndex(trial.check) != null)) {
+    if (trigger == null
+        || !ruling.counted.isEmpty()
+        || (!causal && key.busyIndex(trial.check) != null)) {
       return;
     }
     long until = ruling.closesAt == Rows.NEVER ? ruling.settledAt : ruling.closesAt;

@@ -1,18 +1,18 @@
 package io.causeline.engine.order;
 
-import io.causeline.wire.RecordKind;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -1,7 +1,5 @@
 package io.causeline.engine.order;
 
-import java.util.Collections;
-import java.util.Objects;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
@@ -14,7 +12,9 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

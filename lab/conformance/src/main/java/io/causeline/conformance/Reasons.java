@@ -8,7 +8,9 @@ import io.causeline.report.Standing;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a report must explain. The verifier cannot ask it, as it also reads older releases' reports. */
+/**
+ * What a report must explain. The verifier cannot ask it, as it also reads older releases' reports.
+ */
 final class Reasons {
   private Reasons() {}
 

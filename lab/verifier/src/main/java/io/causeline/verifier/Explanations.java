@@ -1,16 +1,16 @@
 package io.causeline.verifier;
 
-import org.jspecify.annotations.Nullable;
-import io.causeline.truth.EventKind;
-import io.causeline.report.Remark;
 import io.causeline.report.Event;
+import io.causeline.report.Remark;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
+import io.causeline.truth.EventKind;
 import io.causeline.verifier.ReportAudit.Fault;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Checks what a report says beside its links: recipients, orders, forks and remarks. */
 final class Explanations {
@@ -27,7 +27,8 @@ final class Explanations {
   /** An unknown id is never taken to equal another, but how an id is hashed makes no difference. */
   private final IntSet nameless = new IntOpenHashSet();
 
-  Explanations(Report report, Chain chain, Inquiry inquiry, OwedCauses owed, Descriptions descriptions) {
+  Explanations(
+      Report report, Chain chain, Inquiry inquiry, OwedCauses owed, Descriptions descriptions) {
     this.inquiry = inquiry;
     this.owed = owed;
     this.report = report;

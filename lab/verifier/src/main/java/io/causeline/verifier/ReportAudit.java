@@ -129,7 +129,8 @@ final class ReportAudit {
     }
     var owed = new OwedCauses(report, chain, inquiry, desk, timeline::mayBeLost);
     faults.addAll(
-        new Explanations(report, chain, inquiry, owed, new Descriptions(desk, timeline.clusterAhead))
+        new Explanations(
+                report, chain, inquiry, owed, new Descriptions(desk, timeline.clusterAhead))
             .faults());
     new ChainDuties(report, chain, inquiry, desk, owed, timeline::mayBeLost)
         .lacking(reading.breach, Times.micros(report.settledAt()) - timeline.clusterAhead).stream()

@@ -2,9 +2,9 @@ package io.causeline.report.outline;
 
 import static io.causeline.report.outline.ChainGraph.NONE;
 
-import io.causeline.report.Remark;
 import io.causeline.report.BuiltIns;
 import io.causeline.report.Event;
+import io.causeline.report.Remark;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
 import io.causeline.report.Story;
