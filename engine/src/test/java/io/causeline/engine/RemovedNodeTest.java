@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.report.Incident;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -202,9 +203,9 @@ class RemovedNodeTest {
     assertThatItsReturnUndoesNothing(true);
   }
 
-  /** The open find gale-3-declared. */
+  /** The find gale-3-declared. */
   @Test
-  @ExpectedToFail(value = "gale-3-declared", withExceptions = AssertionError.class)
+  
   void itsReturnWithADeclaredLossUndoesNoVerdict() throws RuleException {
     assertThatItsReturnUndoesNothing(false);
   }
@@ -228,11 +229,11 @@ class RemovedNodeTest {
     scene.west.becomes(Status.LIVE);
     scene.pass(ofSeconds(20));
 
-    assertThat(scene.counts("r").held()).isOne();
-    assertThat(scene.isUnderGap("r", 1, at)).isFalse();
-  }
+    assertThat(scene.counts("r").held()).isOne(); assertThat(scene.isUnderGap("r", 1, at)).isFalse();
+assertThat(Incident.of(scene.gaps())).as("one incident").hasSize(1);
+}
 
-  private static Scene cluster(String clause) throws RuleException {
+private static Scene cluster(String clause) throws RuleException {
     return cluster("", clause);
   }
 

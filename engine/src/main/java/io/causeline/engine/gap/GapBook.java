@@ -214,11 +214,9 @@ public final class GapBook {
         (from, rules) -> {
           if (roster.anyRanBetween(from, stretch.to())) {
             String id = Ids.of(stretch.cause().text(), rules, stretch.to() / (2 * SECOND));
-            gaps.state(
-                id,
-                rules,
-                from,
-                stretch.to(),
+            Loss culprit = stretch.culprit();
+Incidents.Head incident = culprit == null ? null : incidents.of(culprit);
+gaps.state(id, incident == null ? null : incident.id(), rules, from, stretch.to(),
                 Reason.of(stretch.cause()),
                 Gaps.Extent.ofPartition(partition),
                 List.of());

@@ -102,8 +102,8 @@ public final class UncheckedTimes {
         .reduce(from <= own.earlierThrough ? own.earlier : 0, Long::sum);
   }
 
-  /** It first forgets the rules that have ended, whose gaps are never called checked. */
-  public void write(ByteWriter out, Plan plan) {
+  /** Forgets the rules that have ended, whose gaps are never called checked. */
+  public void forgetEndedRules(Plan plan) {
     if (!byRule.isEmpty()) {
       byRule
           .keySet()
@@ -112,7 +112,10 @@ public final class UncheckedTimes {
                   .map(it -> it.rule().name())
                   .collect(Collectors.toSet()));
     }
-    out.varint(uncountedThrough).varint(byRule.size());
+    }
+
+public void write(ByteWriter out) {
+out.varint(uncountedThrough).varint(byRule.size());
     byRule.forEach(
         (rule, own) -> {
           out.text(rule).varint(own.earlier).varint(own.earlierThrough).varint(own.bySecond.size());

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.plan.Check;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.gap.UncheckedTimes;
 import io.causeline.engine.gap.Unjudged;
@@ -20,6 +21,21 @@ public final class Output {
 
   /** All that its pass has ever left unchecked. */
   public final UncheckedTimes left = new UncheckedTimes();
+
+  /** When the triggers lay that its pass has found violated. No snapshot has these. */
+  public final UncheckedTimes broken = new UncheckedTimes();
+
+  /** The triggers that a late pass is done with, and could not decide. */
+  public final List<Undecided> undecided = new ArrayList<>();
+
+  public record Undecided(Check check, Unchecked trigger, long settledAt) {}
+
+  /** Counts a trigger as held after all, since an earlier pass found that. */
+  public void keepHeld(Undecided earlier) {
+    counts.decideUnchecked(earlier.settledAt, earlier.check, Counts.Kind.HELD);
+    Unchecked trigger = earlier.trigger;
+    left.add(trigger.rule(), trigger.clock(), trigger.clock(), -1);
+  }
 
   /** Joins a stretch to an earlier one for the same rules and cause. */
   public void addUnjudged(Unjudged stretch) {

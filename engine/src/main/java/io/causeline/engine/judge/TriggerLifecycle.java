@@ -370,6 +370,12 @@ final class TriggerLifecycle {
       key.noteHeld(check, use);
     } else if (state == TriggerState.UNCHECKED && outcomes.hasHeld()) {
       key.scope.output.counts.decideUnchecked(settledAt, check, Counts.Kind.HELD);
+    } else if (state == TriggerState.UNCHECKED && key.scope.isLate) {
+      int cell = row.cellOf(use);
+      var trigger =
+          new Unchecked(
+              check.rule.name(), Doubt.LOSS, row.clock(cell), key.node(cell), key.scope.partition, null, null, null, key.moment.frontier());
+      key.scope.output.undecided.add(new Output.Undecided(check, trigger, settledAt));
     }
   }
 
@@ -569,7 +575,8 @@ final class TriggerLifecycle {
     if (assumes) {
       count(settledAt, check, Counts.Kind.ASSUMED);
     }
-    long code = Keys.combine(Keys.combine(check.code, trial.record), row.key);
+    key.scope.output.broken.add(check.rule.name(), trial.clock, trial.clock, 1);
+long code = Keys.combine(Keys.combine(check.code, trial.record), row.key);
     key.scope.output.violated.add(
         new ViolatedTrigger(check.rule.name(), check.countedSince, code, settledAt, assumes));
   }

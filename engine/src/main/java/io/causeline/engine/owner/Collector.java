@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.gap.Unchecked;
+import java.util.function.Predicate;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.judge.Output;
@@ -132,12 +134,14 @@ final class Collector {
             pass.scope.isLate
                 && partition.lackedOnlyInReplay(trigger.node())
                 && gaps.isSettled(trigger, partition.adoptedThrough, situation.openSince()));
-    // The log may since have dropped the records that decided them.
-    output.unchecked.removeIf(
-        trigger ->
-            pass.scope.isLate
-                && gaps.isSettled(trigger, partition.covered, situation.openSince())
-                && partition.firstPassDecided(trigger));
+    // The log may since have dropped the records that decided them, or a node that was cut off
+    // may have returned with a loss.
+    Predicate<Unchecked> wasDecided = trigger -> pass.scope.isLate && gaps.isSettled(trigger, partition.covered, situation.openSince()) && partition.firstPassDecided(trigger);
+    output.unchecked.removeIf(wasDecided);
+    output.undecided.stream()
+        .filter(it -> wasDecided.test(it.trigger()) && partition.firstPassSawNoViolationNear(it.trigger()))
+        .forEach(output::keepHeld);
+    output.undecided.clear();
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
     if (pass.scope.isLate || partition.replaysEndedRules(plan.edition())) {
       output.unchecked.removeIf(trigger -> trigger.doubt() == Doubt.REMOVED);

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.loss.ClockErrors;
@@ -165,14 +166,16 @@ final class LossNotes {
       scope.coverage.forget(start, end);
       scope.coverage.add(Announcement.of(Announcement.Kind.LOST_STEPS, 0, start, end, cause));
     }
-    for (int node : scope.coverage.lacking()) {
+    Loss culprit = null;
+for (int node : scope.coverage.lacking()) {
       if (isBack(node, announcements, start)) {
-        scope.coverage.add(Announcement.of(Announcement.Kind.LOST_EVENTS, node, start, end, cause));
-        lost = true;
+        var unread = Announcement.of(Announcement.Kind.LOST_EVENTS, node, start, end, cause);
+scope.coverage.add(unread);
+culprit = Loss.of(unread).get(0);
       }
     }
-    if (lost) {
-      scope.output.unjudged.add(new Unjudged(start, end, List.of(), cause));
+    if (lost || culprit != null) {
+scope.output.unjudged.add(new Unjudged(start, end, List.of(), cause, lost ? null : culprit));
     }
   }
 

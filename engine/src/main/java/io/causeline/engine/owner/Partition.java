@@ -146,6 +146,10 @@ final class Partition {
         && !coverage.hasLost(trigger.node(), clock, clock);
   }
 
+  boolean firstPassSawNoViolationNear(Unchecked trigger) {
+    return pass.scope.output.broken.hasNone(trigger.rule(), trigger.clock());
+  }
+
   /** Its rows are all that is open of the time up to here. */
   long settledThrough() {
     return Math.min(covered, pass.vouchesThrough());

@@ -94,7 +94,9 @@ final class Snapshots {
     pass.scope.suspects.write(out);
     pass.scope.heldBack.write(out);
     pass.scope.keptSuspects.write(out);
-    pass.scope.output.left.write(out, plan);
+    pass.scope.output.left.forgetEndedRules(plan);
+pass.scope.output.broken.forgetEndedRules(plan);
+pass.scope.output.left.write(out);
     return out;
   }
 
@@ -117,7 +119,9 @@ final class Snapshots {
     }
     Head last = heads.get(heads.size() - 1);
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
-    Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
+    long latestMet = Slices.firstMicro(last.nextSlice) + last.coverage.clocks.skewSince(last.judgedThrough);
+pass.scope.output.broken.beginAfter(latestMet);
+Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
     for (int at = 0; at < readers.size(); at++) {
       ByteReader in = readers.get(at);
       Renumbering renumbering = Renumbering.read(in, types.newReader(), plan);
@@ -130,8 +134,7 @@ final class Snapshots {
       pass.scope.heldBack.read(in);
       pass.scope.keptSuspects.read(in);
       if (heads.get(at).format == FORMAT_OF_0_6_0) {
-        pass.scope.output.left.beginAfter(
-            Slices.firstMicro(last.nextSlice) + last.coverage.clocks.skewSince(last.judgedThrough));
+pass.scope.output.left.beginAfter(latestMet);
       } else {
         pass.scope.output.left.read(in);
       }
