@@ -39,7 +39,8 @@ public final class PlayedNode {
   private static final long IDLE_EVERY = MILLISECONDS.toNanos(25);
 
   private final Track track;
-  private final CountDownLatch joined = new CountDownLatch(1);
+  private final CountDownLatch numbered = new CountDownLatch(1);
+private final CountDownLatch joined = new CountDownLatch(1);
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable String failure;
   private volatile long startAt = Long.MAX_VALUE;
@@ -50,13 +51,18 @@ public final class PlayedNode {
     this.track = track;
   }
 
-  /** Returns once the monitors have taken the node in. */
+  /** Returns once the monitors have given the node its id, so that the next may ask. */
   public static PlayedNode join(Sender sender, RecorderConfig config, Track track, Duration limit)
       throws IOException {
     PlayedNode node = new PlayedNode(track);
     sender.serve(node.new Sending(config, sender.dialer(config)));
-    node.await(node.joined, System.nanoTime() + limit.toNanos(), "no monitor took it in");
+    node.await(node.numbered, System.nanoTime() + limit.toNanos(), "no monitor took it in");
     return node;
+  }
+
+  /** Returns once it has measured the cluster's time. */
+  public void awaitClock(Duration limit) throws IOException {
+    await(joined, System.nanoTime() + limit.toNanos(), "no monitor told it the time");
   }
 
   /** The cluster's time in microseconds, by the measure that the node took as it joined. */
@@ -183,8 +189,8 @@ public final class PlayedNode {
         clock = new MeasuredClock(System::nanoTime, welcome.joinedAt());
       }
       if (welcome.node() != track.node()) {
-        failure = "a tape needs a new cluster, which no other node has joined";
-      }
+        failure = "a tape needs a new cluster, which no other node has joined"; }
+numbered.countDown();
     }
 
     @Override
@@ -249,8 +255,8 @@ public final class PlayedNode {
         failure = "it stopped early";
       }
       uplink.disconnect();
-      joined.countDown();
-      ended.countDown();
+      numbered.countDown();
+joined.countDown(); ended.countDown();
     }
 
     @Override

@@ -95,7 +95,9 @@ class PlayedNodeTest {
                     new PlayedNode.Recorded(BatchHeader.read(it).watermark(), ByteBuffer.wrap(it)))
             .toList();
     var track = new PlayedNode.Track(1, CapturePlan.EMPTY, RECORDED_AT, batches);
-    return PlayedNode.join(sender, RecorderConfig.of("n", cluster.members), track, PATIENCE);
+    var node = PlayedNode.join(sender, RecorderConfig.of("n", cluster.members), track, PATIENCE);
+node.awaitClock(PATIENCE);
+return node;
   }
 
   /** The batches of a node that idles until {@code start}, takes steps for 0.8 s, and exits. */
