@@ -61,7 +61,8 @@ Opening the gap after every outage would need no memory, but would put all nodes
 
 ## What was kept
 
-`KeptCells` is on the list of what waiting was to make needless. But a silence over 8.4 s still has a late pass, and without it every slice since is linked twice.
+`KeptCells` is on the list of what waiting was to make needless. But a silence over 8.4 s still has a late pass, and slices' owners keep their cells for only 30 s.
+With it taken out, a late pass that had waited 40 s linked 11 slices with records, where it links one (`PacingTest`). Partitions that take turns for want of room would each link them again.
 The count of `Gap.mergedWith` stays for entries of formats 7 to 11.
 
 ## Tests

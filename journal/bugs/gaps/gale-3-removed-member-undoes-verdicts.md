@@ -16,9 +16,16 @@ That test's first forms passed without the fix, since none of their misdated bat
 
 **Tests.** `RemovedNodeTest.itsReturnWithAWrongClockUndoesNoVerdict`, seen failing, and `lab/finds/run gale-3`.
 
-## A loss that the member declares (gale-3-declared, open)
+## A loss that the member declares (gale-3-declared)
 
-A member whose agent was paused can return with a loss of its own, such as a full buffer. That still puts those verdicts under a gap.
+A member whose agent was paused can return with a loss of its own, such as a full buffer. That put those verdicts under a gap.
 
 **The attempt** called a node absent if the batch that spans a slice declares all that time lost. It failed: the loss is in the first batch after the pause, and the long batch is the twenty-first.
 That one shows only that something earlier reaches that far, which may be a record. A node with a later record must not count as cut off, since hand-offs take its entities to have ended there.
+
+**What was left of it** was smaller than it looked. A late pass states no gap for a trigger that the first had decided, since the log may have dropped the records. But it still counted that trigger as unchecked, and its counts replace the first pass's.
+
+**Fix.** It now counts as held, if the first pass had neither an unchecked nor a violated trigger of that rule, partition and second. Otherwise it stays counted as unchecked, with no gap.
+Telling the late pass when the node was cut off would mend that too. But the returned records can show a hand-off from that node, through which a lost event is ordered after all.
+
+**A second row.** The last slice of a silence can lack records that reach into the next. That gap had no incident, so the node's return was a row of its own (page-44). It is now a part of the silence.
