@@ -53,10 +53,11 @@ A new owner beside a node that was still silent gave every keyed gap a count, th
 |---|---|
 | `gaps`, `gaps/ID`, the page | A page with only that gap, which says `stalled`. Serving the monitor's own, unproven list could show a gap as closed or absent that is not |
 | The command | Prints it at once, and goes on waiting for the whole list. Failing at once would break scripts in every election |
-| Webhooks | At 8.9 s the leader's webhook is woken. If its cursor has not passed the gap by 9.4 s, the first two monitors that are up post it. One alone may have died within the last 1.2 s |
+| Webhooks | At 8.9 s the first two monitors that are up post it. If it is stored, the leader's webhook is woken, and they wait until 9.4 s for its cursor. One alone may have died within the last 1.2 s |
 
 A stall that turns into an outage left a gap that had been shown off the record, since the store cannot tell that from an outage. The monitor that shows a part now sends it too.
 That was rejected before, because its id could meet a gap that has closed. It now carries the time of the last closing, and is ignored if there has been another.
+The first entries after an outage can bear no time, and at first closed it again at once, as if nothing had been late.
 Opening the gap after every outage would need no memory, but would put all nodes' triggers of each outage under a gap.
 
 ## What was kept

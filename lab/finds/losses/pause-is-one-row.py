@@ -15,8 +15,8 @@ from harness.script import CONTROL, instant, say
 from harness.up import UpCluster
 
 PAUSE = 25
-FAULTS = f"--pause 1=15 --pause-seconds {PAUSE} --kill 2=100 --witness-seconds 15"
-LOAD = "--nodes 4 --rate 1000 --actors 5000 --bug-rate 0.03 --seconds 160"
+FAULTS = f"--pause 1=15 --pause-seconds {PAUSE} --kill 2=115 --witness-seconds 15"
+LOAD = "--nodes 4 --rate 1000 --actors 5000 --bug-rate 0.03 --seconds 170"
 
 with UpCluster() as run:
     run.start_monitors("768m", "--monitors", 3)
@@ -42,7 +42,7 @@ with UpCluster() as run:
             faults += [f"key {key} has a loss"] * bool(story.get("losses"))
         say(f"The pause has {len(parts)} parts and {len(keys)} keys")
         close_calls = sum(len(it.get("keys", [])) for it in gaps if it["cause"] == "close-call")
-        left = [int(it.replace(",", "")) for it in re.findall(r"left +([\d,]+) trigger", text)]
+        left = [int(it.replace(",", "")) for it in re.findall(r"left  +([\d,]+) trigger", text)]
         say(f"The rows say {left} left. The rules count {unchecked}, {close_calls} close calls")
         faults += ["the numbers differ"] * (not left or abs(max(left) - unchecked) > close_calls)
         faults += ["the pause has left some"] * (sum(left) - max(left or [0]) > 2 * close_calls)

@@ -83,8 +83,9 @@ final class OverdueCalls implements Runnable {
     shown.stream()
         .filter(id -> owed.stream().noneMatch(part -> part.id().equals(id)))
         .forEach(done::add);
-    return owed.stream()
-        .filter(part -> now - shownAt.getOrDefault(part.id(), now) >= IN_TURN.toNanos())
+    // No webhook can post what the ledger lacks.
+    long patience = view.overdue().isOpen() ? IN_TURN.toNanos() : 0;
+    return owed.stream().filter(part -> now - shownAt.getOrDefault(part.id(), now) >= patience)
         .filter(part -> done.add(part.id()) && receiver.audience().wantsGap(part, view.rules()))
         .<News>map(part -> News.OfGap.of(0, part))
         .toList();

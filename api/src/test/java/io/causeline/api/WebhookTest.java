@@ -92,19 +92,16 @@ class WebhookTest {
   }
 
   @Test
-  void theOverdueGapIsPostedOnceOutOfTurnIfTheWebhookHasNotInTime() {
+  void theOverdueGapIsPostedOnceOutOfTurnIfTheLedgerLacksIt() {
     var hurried = new AtomicInteger();
     var calls =
         new OverdueCalls(receiver(""), webhook, monitor, hurried::incrementAndGet, () -> nanos);
     monitor.overdue = List.of(Samples.gap("overdue", true, List.of("paid")));
     try {
       calls.run();
-      assertThat(hurried).hasValue(1);
-      assertThat(taken).isEmpty();
-
       nanos += OverdueCalls.IN_TURN.toNanos();
-      calls.run();
-      calls.run();
+calls.run();
+assertThat(hurried).hasValue(1);
       assertThat(taken).singleElement().extracting(Notification::gaps).isEqualTo(monitor.overdue);
     } finally {
       monitor.overdue = List.of();

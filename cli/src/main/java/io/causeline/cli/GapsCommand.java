@@ -17,11 +17,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "gaps", description = "Show what was left unchecked, and why.")
 final class GapsCommand implements Callable<Integer> {
-  /** Each takes a tenth of a second. */
-  private static final int STALLS_WAITED_OUT = 3;
-
   private final Set<String> shownEarly = new HashSet<>();
-  private int stalls;
+  
 
   @Mixin ClusterOptions cluster;
 
@@ -59,7 +56,7 @@ final class GapsCommand implements Callable<Integer> {
 
   /** The whole list follows once the ledger answers, with this gap as it is by then. */
   private void printWhileStalled(List<Gap> overdue) {
-    if (id != null || ++stalls < STALLS_WAITED_OUT) {
+    if (id != null) {
       return;
     }
     List<Gap> news = overdue.stream().filter(part -> shownEarly.add(part.id())).toList();

@@ -29,7 +29,7 @@ final class OverdueWriter {
   /** Call it before an entry's commands. Its time is about when the entry before it was stored. */
   static void follow(
       Command.Entry entry, Head head, Supplier<View> view, Database.Writing writing) {
-    long now = Math.max(head.time, entry.time());
+    long now = Math.max(head.shownAt, Math.max(head.time, entry.time()));
     long checked = Collections.min(head.checkedThrough);
     long checkedBefore = head.checkedBefore == 0 ? checked : head.checkedBefore;
     head.checkedBefore = checked;
@@ -62,7 +62,9 @@ final class OverdueWriter {
     if (!head.overdue.isOpen() && head.time - shown.checked() > PROMISE_MICROS) {
       head.lateThrough = head.time - PROMISE_MICROS;
     }
-    List<String> stored = head.overdue.parts().stream().map(Gap::id).toList();
+    // The first entries after an outage may not know the time, and must not close it at once.
+head.shownAt = Math.max(head.shownAt, shown.checked() + Overdue.SHOWN_MICROS);
+List<String> stored = head.overdue.parts().stream().map(Gap::id).toList();
     state(shown.parts().stream().filter(it -> !stored.contains(it.id())).toList(), head, writing);
   }
 
