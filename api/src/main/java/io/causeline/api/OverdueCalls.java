@@ -85,7 +85,8 @@ final class OverdueCalls implements Runnable {
         .forEach(done::add);
     // No webhook can post what the ledger lacks.
     long patience = view.overdue().isOpen() ? IN_TURN.toNanos() : 0;
-    return owed.stream().filter(part -> now - shownAt.getOrDefault(part.id(), now) >= patience)
+    return owed.stream()
+        .filter(part -> now - shownAt.getOrDefault(part.id(), now) >= patience)
         .filter(part -> done.add(part.id()) && receiver.audience().wantsGap(part, view.rules()))
         .<News>map(part -> News.OfGap.of(0, part))
         .toList();

@@ -100,8 +100,8 @@ class WebhookTest {
     try {
       calls.run();
       nanos += OverdueCalls.IN_TURN.toNanos();
-calls.run();
-assertThat(hurried).hasValue(1);
+      calls.run();
+      assertThat(hurried).hasValue(1);
       assertThat(taken).singleElement().extracting(Notification::gaps).isEqualTo(monitor.overdue);
     } finally {
       monitor.overdue = List.of();

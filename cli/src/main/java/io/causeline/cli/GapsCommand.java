@@ -18,7 +18,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "gaps", description = "Show what was left unchecked, and why.")
 final class GapsCommand implements Callable<Integer> {
   private final Set<String> shownEarly = new HashSet<>();
-  
 
   @Mixin ClusterOptions cluster;
 

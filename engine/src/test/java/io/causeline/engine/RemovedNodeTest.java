@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.report.Incident;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Node;
+import io.causeline.report.Incident;
 import io.causeline.report.NodeState.Status;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west node falls silent and is removed from its cluster. It may run on, and join again. */
 class RemovedNodeTest {
@@ -205,7 +204,6 @@ class RemovedNodeTest {
 
   /** The find gale-3-declared. */
   @Test
-  
   void itsReturnWithADeclaredLossUndoesNoVerdict() throws RuleException {
     assertThatItsReturnUndoesNothing(false);
   }
@@ -229,11 +227,12 @@ class RemovedNodeTest {
     scene.west.becomes(Status.LIVE);
     scene.pass(ofSeconds(20));
 
-    assertThat(scene.counts("r").held()).isOne(); assertThat(scene.isUnderGap("r", 1, at)).isFalse();
-assertThat(Incident.of(scene.gaps())).as("one incident").hasSize(1);
-}
+    assertThat(scene.counts("r").held()).isOne();
+    assertThat(scene.isUnderGap("r", 1, at)).isFalse();
+    assertThat(Incident.of(scene.gaps())).as("one incident").hasSize(1);
+  }
 
-private static Scene cluster(String clause) throws RuleException {
+  private static Scene cluster(String clause) throws RuleException {
     return cluster("", clause);
   }
 

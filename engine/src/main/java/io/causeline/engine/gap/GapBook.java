@@ -215,8 +215,13 @@ public final class GapBook {
           if (roster.anyRanBetween(from, stretch.to())) {
             String id = Ids.of(stretch.cause().text(), rules, stretch.to() / (2 * SECOND));
             Loss culprit = stretch.culprit();
-Incidents.Head incident = culprit == null ? null : incidents.of(culprit);
-gaps.state(id, incident == null ? null : incident.id(), rules, from, stretch.to(),
+            Incidents.Head incident = culprit == null ? null : incidents.of(culprit);
+            gaps.state(
+                id,
+                incident == null ? null : incident.id(),
+                rules,
+                from,
+                stretch.to(),
                 Reason.of(stretch.cause()),
                 Gaps.Extent.ofPartition(partition),
                 List.of());

@@ -112,10 +112,10 @@ public final class UncheckedTimes {
                   .map(it -> it.rule().name())
                   .collect(Collectors.toSet()));
     }
-    }
+  }
 
-public void write(ByteWriter out) {
-out.varint(uncountedThrough).varint(byRule.size());
+  public void write(ByteWriter out) {
+    out.varint(uncountedThrough).varint(byRule.size());
     byRule.forEach(
         (rule, own) -> {
           out.text(rule).varint(own.earlier).varint(own.earlierThrough).varint(own.bySecond.size());

@@ -1,9 +1,9 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.plan.Check;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.gap.UncheckedTimes;
 import io.causeline.engine.gap.Unjudged;
+import io.causeline.engine.plan.Check;
 import io.causeline.report.Report;
 import io.causeline.report.ViolatedTrigger;
 import java.util.ArrayList;

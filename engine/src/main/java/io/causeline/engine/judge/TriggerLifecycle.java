@@ -374,7 +374,15 @@ final class TriggerLifecycle {
       int cell = row.cellOf(use);
       var trigger =
           new Unchecked(
-              check.rule.name(), Doubt.LOSS, row.clock(cell), key.node(cell), key.scope.partition, null, null, null, key.moment.frontier());
+              check.rule.name(),
+              Doubt.LOSS,
+              row.clock(cell),
+              key.node(cell),
+              key.scope.partition,
+              null,
+              null,
+              null,
+              key.moment.frontier());
       key.scope.output.undecided.add(new Output.Undecided(check, trigger, settledAt));
     }
   }
@@ -576,7 +584,7 @@ final class TriggerLifecycle {
       count(settledAt, check, Counts.Kind.ASSUMED);
     }
     key.scope.output.broken.add(check.rule.name(), trial.clock, trial.clock, 1);
-long code = Keys.combine(Keys.combine(check.code, trial.record), row.key);
+    long code = Keys.combine(Keys.combine(check.code, trial.record), row.key);
     key.scope.output.violated.add(
         new ViolatedTrigger(check.rule.name(), check.countedSince, code, settledAt, assumes));
   }

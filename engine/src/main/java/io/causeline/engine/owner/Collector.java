@@ -1,8 +1,7 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.gap.Unchecked;
-import java.util.function.Predicate;
 import io.causeline.engine.gap.GapBook;
+import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.loss.Doubt;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
 final class Collector {
@@ -136,10 +136,17 @@ final class Collector {
                 && gaps.isSettled(trigger, partition.adoptedThrough, situation.openSince()));
     // The log may since have dropped the records that decided them, or a node that was cut off
     // may have returned with a loss.
-    Predicate<Unchecked> wasDecided = trigger -> pass.scope.isLate && gaps.isSettled(trigger, partition.covered, situation.openSince()) && partition.firstPassDecided(trigger);
+    Predicate<Unchecked> wasDecided =
+        trigger ->
+            pass.scope.isLate
+                && gaps.isSettled(trigger, partition.covered, situation.openSince())
+                && partition.firstPassDecided(trigger);
     output.unchecked.removeIf(wasDecided);
     output.undecided.stream()
-        .filter(it -> wasDecided.test(it.trigger()) && partition.firstPassSawNoViolationNear(it.trigger()))
+        .filter(
+            it ->
+                wasDecided.test(it.trigger())
+                    && partition.firstPassSawNoViolationNear(it.trigger()))
         .forEach(output::keepHeld);
     output.undecided.clear();
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.

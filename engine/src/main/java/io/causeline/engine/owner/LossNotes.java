@@ -1,10 +1,10 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.loss.Loss;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.protocol.Announcement;
@@ -167,15 +167,15 @@ final class LossNotes {
       scope.coverage.add(Announcement.of(Announcement.Kind.LOST_STEPS, 0, start, end, cause));
     }
     Loss culprit = null;
-for (int node : scope.coverage.lacking()) {
+    for (int node : scope.coverage.lacking()) {
       if (isBack(node, announcements, start)) {
         var unread = Announcement.of(Announcement.Kind.LOST_EVENTS, node, start, end, cause);
-scope.coverage.add(unread);
-culprit = Loss.of(unread).get(0);
+        scope.coverage.add(unread);
+        culprit = Loss.of(unread).get(0);
       }
     }
     if (lost || culprit != null) {
-scope.output.unjudged.add(new Unjudged(start, end, List.of(), cause, lost ? null : culprit));
+      scope.output.unjudged.add(new Unjudged(start, end, List.of(), cause, lost ? null : culprit));
     }
   }
 

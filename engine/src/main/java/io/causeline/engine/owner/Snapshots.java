@@ -95,8 +95,8 @@ final class Snapshots {
     pass.scope.heldBack.write(out);
     pass.scope.keptSuspects.write(out);
     pass.scope.output.left.forgetEndedRules(plan);
-pass.scope.output.broken.forgetEndedRules(plan);
-pass.scope.output.left.write(out);
+    pass.scope.output.broken.forgetEndedRules(plan);
+    pass.scope.output.left.write(out);
     return out;
   }
 
@@ -119,9 +119,10 @@ pass.scope.output.left.write(out);
     }
     Head last = heads.get(heads.size() - 1);
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
-    long latestMet = Slices.firstMicro(last.nextSlice) + last.coverage.clocks.skewSince(last.judgedThrough);
-pass.scope.output.broken.beginAfter(latestMet);
-Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
+    long latestMet =
+        Slices.firstMicro(last.nextSlice) + last.coverage.clocks.skewSince(last.judgedThrough);
+    pass.scope.output.broken.beginAfter(latestMet);
+    Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
     for (int at = 0; at < readers.size(); at++) {
       ByteReader in = readers.get(at);
       Renumbering renumbering = Renumbering.read(in, types.newReader(), plan);
@@ -134,7 +135,7 @@ Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
       pass.scope.heldBack.read(in);
       pass.scope.keptSuspects.read(in);
       if (heads.get(at).format == FORMAT_OF_0_6_0) {
-pass.scope.output.left.beginAfter(latestMet);
+        pass.scope.output.left.beginAfter(latestMet);
       } else {
         pass.scope.output.left.read(in);
       }

@@ -62,9 +62,9 @@ public final class TapePlayer implements AutoCloseable {
               sender, config.apply(Node.name(node)), tracks.get(node), Worker.PLAN_LIMIT));
     }
     for (PlayedNode node : nodes) {
-node.awaitClock(Worker.PLAN_LIMIT);
-}
-PlayedNode latest = nodes.get(nodes.size() - 1);
+      node.awaitClock(Worker.PLAN_LIMIT);
+    }
+    PlayedNode latest = nodes.get(nodes.size() - 1);
     Path fixed = startFile(tape.folder());
     long start =
         Files.exists(fixed)

@@ -81,9 +81,9 @@ public final class Head implements Cloneable {
   /** While the overdue gap is open: what was settled after this time had its answer in time. */
   long lateThrough;
 
-/** It is at least this late, since a monitor has shown that gap. */
-@JsonInclude(JsonInclude.Include.NON_DEFAULT)
-long shownAt;
+  /** It is at least this late, since a monitor has shown that gap. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long shownAt;
 
   int lastNode;
   ForgottenNodes forgottenNodes = ForgottenNodes.NONE;

@@ -63,8 +63,8 @@ final class OverdueWriter {
       head.lateThrough = head.time - PROMISE_MICROS;
     }
     // The first entries after an outage may not know the time, and must not close it at once.
-head.shownAt = Math.max(head.shownAt, shown.checked() + Overdue.SHOWN_MICROS);
-List<String> stored = head.overdue.parts().stream().map(Gap::id).toList();
+    head.shownAt = Math.max(head.shownAt, shown.checked() + Overdue.SHOWN_MICROS);
+    List<String> stored = head.overdue.parts().stream().map(Gap::id).toList();
     state(shown.parts().stream().filter(it -> !stored.contains(it.id())).toList(), head, writing);
   }
 

@@ -44,7 +44,7 @@ public final class UnreadJoins {
         unread.stream()
             .filter(node -> !flagged.contains(node.id()))
             .flatMap(node -> gapOf(node, view, rules).stream())
-.map(gap -> gap.partOf(view.overdue().incident()))
+            .map(gap -> gap.partOf(view.overdue().incident()))
             .toList();
     flagged = unread.stream().map(NodeState::id).collect(Collectors.toSet());
     if (!gaps.isEmpty()) {

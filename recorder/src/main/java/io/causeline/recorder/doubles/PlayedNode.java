@@ -40,7 +40,7 @@ public final class PlayedNode {
 
   private final Track track;
   private final CountDownLatch numbered = new CountDownLatch(1);
-private final CountDownLatch joined = new CountDownLatch(1);
+  private final CountDownLatch joined = new CountDownLatch(1);
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable String failure;
   private volatile long startAt = Long.MAX_VALUE;
@@ -189,8 +189,10 @@ private final CountDownLatch joined = new CountDownLatch(1);
         clock = new MeasuredClock(System::nanoTime, welcome.joinedAt());
       }
       if (welcome.node() != track.node()) {
-        failure = "a tape needs a new cluster, which no other node has joined"; }
-numbered.countDown();
+        failure = "a tape needs a new cluster, which no other node has joined";
+      } else {
+        numbered.countDown();
+      }
     }
 
     @Override
@@ -256,7 +258,8 @@ numbered.countDown();
       }
       uplink.disconnect();
       numbered.countDown();
-joined.countDown(); ended.countDown();
+      joined.countDown();
+      ended.countDown();
     }
 
     @Override

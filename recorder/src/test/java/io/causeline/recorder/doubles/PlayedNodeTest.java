@@ -96,8 +96,8 @@ class PlayedNodeTest {
             .toList();
     var track = new PlayedNode.Track(1, CapturePlan.EMPTY, RECORDED_AT, batches);
     var node = PlayedNode.join(sender, RecorderConfig.of("n", cluster.members), track, PATIENCE);
-node.awaitClock(PATIENCE);
-return node;
+    node.awaitClock(PATIENCE);
+    return node;
   }
 
   /** The batches of a node that idles until {@code start}, takes steps for 0.8 s, and exits. */
