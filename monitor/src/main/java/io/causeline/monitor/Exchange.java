@@ -16,6 +16,7 @@ import io.causeline.monitor.leader.WholeCopies;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.Listening;
+import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
@@ -23,9 +24,11 @@ import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.peer.UnreachableMembers;
+import io.causeline.monitor.placement.OwnShare;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +55,7 @@ public final class Exchange {
   private final Peers peers;
   private final ClusterClock clock;
   private final Staffing staffing = new Staffing();
+  private final OwnShare share = new OwnShare();
   private final UnreachableMembers unreachableMembers = new UnreachableMembers();
   private final Silence silence;
   private final OldGaps oldGaps;
@@ -209,7 +213,7 @@ public final class Exchange {
     String leader = view.health().leader();
     return (leader == null || !live.containsKey(leader))
         && standing.judging().held() != 0
-        && !isStarved()
+        && (!isStarved() || view.workers().stream().allMatch(it -> live.containsKey(it) || peers.hasStopped(it)))
         && around.isLatest(view);
   }
 
@@ -248,15 +252,39 @@ public final class Exchange {
             && peers.inTouchFor(0)
             && stages.intake.hasStarted()
             && !stages.keys.isStuck();
+    Load load = stages.load();
+    followShare(view, load);
     return new MonitorState(
         storing,
         able,
         stages.keeper.diskFails(),
         stages.hasItsShare(),
-        stages.loadPercent(),
+        load,
+        share.get(),
         peers.longUnheard(),
         stages.keys.judging(),
         stages.keeper.tips());
+  }
+
+  private void followShare(View view, Load load) {
+    List<MonitorState> others =
+        peers.live().stream()
+            .filter(peer -> view.workers().contains(peer.name()))
+            .map(Peers.Peer::standing)
+            .toList();
+    if (!view.workers().contains(peers.self())) {
+      share.standBy(others, machine.monotonic());
+    } else if (!peers.justPaused()) {
+      long now = view.rosterTime();
+      MonitorState.Judging own = stages.keys.judging();
+      boolean isLate =
+          stages.marks.allSentThrough(view, now) - view.overallCheckedThrough() > Timing.RETRY;
+      long furthest =
+          others.stream().mapToLong(it -> it.judging().frontier()).reduce(own.frontier(), Math::max);
+      long nextSlice =
+          Math.min(Slices.of(furthest) + stages.slicesAhead, Slices.of(now + Timing.RETRY / 2));
+      share.follow(load, others, isLate, nextSlice, machine.monotonic());
+    }
   }
 
   private void lead(View view, Map<String, MonitorState> live, boolean leads) {
@@ -266,13 +294,8 @@ public final class Exchange {
       silence.couldNotListen(monotonic);
     }
     if (!peers.justPaused()) {
-      staffing.tick(
-          around.ledger(),
-          live,
-          stages.marks,
-          leads && peers.inTouchFor(0),
-          isStarved(),
-          monotonic);
+      var signs = new Staffing.Signs(Surroundings.isIdle(view), isStarved(), peers::hasStopped);
+      staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), signs, monotonic);
     }
     compareWallClocks(leads);
     if (leads) {

@@ -98,7 +98,7 @@ final class RunningStages implements AutoCloseable {
       sockets.repeat(
           Exchange.TICK_MICROS,
           () -> {
-            network.follow(peers.members(), peer -> peers.live(peer) != null);
+            network.follow(peers.members(), peer -> peers.live(peer) != null, peers::refused);
             stages.tick();
             sockets.readInRounds(stages.mayReadInRounds(), clock.now());
           });
@@ -162,7 +162,7 @@ final class RunningStages implements AutoCloseable {
             running::messages,
             () ->
                 !Surroundings.isLate(running.around.ledger().view())
-                    && running.standing().loadPercent() < BUSY_PERCENT
+                    && running.standing().load().percent() < BUSY_PERCENT
                     && memory.machineHasRoom(),
             all,
             machine.monotonic());

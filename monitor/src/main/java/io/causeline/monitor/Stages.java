@@ -19,6 +19,7 @@ import io.causeline.monitor.leader.Pulse;
 import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.PeerLinks;
@@ -80,6 +81,7 @@ public final class Stages {
   final Runaways runaways;
 
   final HeapPool heap;
+  final int slicesAhead;
   private final ShownParts shownParts = new ShownParts();
   private final HeapPool.Share pieceIndex;
   private final Machine machine;
@@ -134,6 +136,7 @@ public final class Stages {
     runaways = new Runaways(around, machine.warningStore());
     lookout = new Lookout(around, runaways);
     searchMicros = engineConfig(false).searchMicros;
+    slicesAhead = engineConfig(false).slicesAhead;
     recentStates = new RecentStates(engineConfig(false));
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
@@ -176,7 +179,7 @@ public final class Stages {
             () -> newKeyOwner(post),
             keeper,
             machine.compilerThread(),
-            () -> standing().loadPercent(),
+            () -> standing().load().percent(),
             () -> calm,
             queues);
     exchange = new Exchange(this, machine);
@@ -336,12 +339,10 @@ public final class Stages {
     return refill.isDone() && old.hasItsShare();
   }
 
-  int loadPercent() {
-    return load.percent(
-        machine.monotonic(),
-        sliceLoop.busyMicros() + machine.linkingMicros(),
-        keyLoop.busyMicros(),
-        keys.judging().frontier());
+  Load load() {
+    long linking = sliceLoop.busyMicros() + machine.linkingMicros();
+    var work = new LoadMeter.Work(linking, keyLoop.busyMicros(), slices.records());
+    return load.measure(machine.monotonic(), work, keys.judging());
   }
 
   /** A piece that is not held stays with its intake and its agent, and comes again. */

@@ -14,6 +14,7 @@ import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
+import io.causeline.monitor.peer.Share;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.NodeState;
@@ -229,7 +230,7 @@ final class StatusPage {
     if (!standing.able() && judging.held() == 0) {
       return "starting";
     }
-    if (judging.isFarBehind() && standing.isSaturated()) {
+    if (judging.isFarBehind() && standing.load().isSaturated()) {
       return "overloaded";
     }
     if (judging.held() == 0 && judging.awaited() == 0) {
@@ -249,7 +250,8 @@ final class StatusPage {
       all.put("lagMs", Math.max(0, now - standing.judging().frontier()) / 1_000);
     }
     all.put(Status.Monitor.TAKES_PART, standing.able() ? 1 : 0);
-    all.put("loadPercent", standing.loadPercent());
+    all.put("loadPercent", standing.load().percent());
+    all.put("sharePercent", 100 * standing.share().parts() / Share.PARTS);
     all.put("nodesConnected", details.agents().size());
     all.put("partitionsOwned", Long.bitCount(standing.judging().held()));
     all.put("partitionsStored", standing.chains().stream().filter(ChainTip::exists).count());

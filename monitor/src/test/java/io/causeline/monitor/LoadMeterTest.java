@@ -2,6 +2,7 @@ package io.causeline.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.monitor.peer.MonitorState.Judging;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,10 +13,10 @@ class LoadMeterTest {
   @CsvSource({"0, 100", "3, 60"})
   void aMonitorThatIsGivenPartitionsIsSaturatedUnlessItGains(int pace, int expected) {
     LoadMeter meter = new LoadMeter();
-    int percent = meter.percent(0, 0, 0, 0);
+    int percent = meter.measure(0, new LoadMeter.Work(0, 0, 0), Judging.NONE).percent();
     for (int tick = 1; tick <= 20; tick++) {
       long frontier = (tick < 5 ? 900 : 800) * TICK + TICK * pace * tick;
-      percent = meter.percent(tick * TICK, 0, tick * TICK, frontier);
+      percent = meter.measure(tick * TICK, new LoadMeter.Work(0, tick * TICK, 0), new Judging(1, 0, frontier, 0, 0, 0)).percent();
     }
 
     assertThat(percent).isEqualTo(expected);

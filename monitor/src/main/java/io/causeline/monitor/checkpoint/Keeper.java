@@ -280,7 +280,7 @@ public final class Keeper {
         live.stream()
             .anyMatch(
                 peer ->
-                    peer.standing().judging().holds(partition)
+                    peer.standing().judging().mayHold(partition)
                         && peer.standing().able()
                         && waited
                             < (view.workers().contains(peer.name())

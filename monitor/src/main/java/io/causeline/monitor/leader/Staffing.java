@@ -3,9 +3,8 @@ package io.causeline.monitor.leader;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
-import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.monitor.peer.Surroundings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,22 +16,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides which monitors share the checking. Every verdict waits for every worker, so one that is
- * dead, cut off or much slower than the rest is taken out at once. One that returns is put back
- * only after it has been fit for a while, since each change moves partitions.
+ * dead or cut off is taken out at once. One that returns is put back only after it has been fit for
+ * a while, since each change moves partitions. One that is merely slow lowers its own share.
  */
 public final class Staffing {
   private static final Logger LOG = LoggerFactory.getLogger(Staffing.class);
 
   private static final long CALM_MICROS = 3_000_000;
-
-  /** A monitor waits this long to join workers that are catching up without it. */
-  private static final long CALM_WHILE_CATCHING_UP_MICROS = 2 * Timing.PROMISE;
 
   /** Busy monitors are easily late with a heartbeat or a write, so they get this long. */
   private static final long STUMBLE_MICROS = Timing.NODE_SILENT;
@@ -40,62 +37,49 @@ public final class Staffing {
   /** After an outage the monitors do not all find the ledger at the same moment. */
   private static final long REGROUPING_MICROS = 2 * Timing.RETRY;
 
-  private static final long LATE_MICROS = 2_000_000;
   private static final int BUSY_PERCENT = 75;
-  private static final int STARVED_PERCENT = 90;
 
-  private final LagTrend lagTrend = new LagTrend();
-  private final SlowWorkers slow = new SlowWorkers();
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
-
-  /** When no monitor was last far behind. The ledger's time would leap over an outage. */
-  private long inReachAt;
 
   private long noneFitAt = Long.MIN_VALUE / 2;
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
-  /** How the cluster's checking stands. */
-  enum Strain {
-    IDLE,
-    /** A monitor that is busy holds nobody up: it may be checking a node's records late. */
-    CURRENT,
-    LATE,
-    /** It is late, and gaining. A move would only set it back. */
-    CATCHING_UP,
-    /** Busy and idle monitors change places by the second, and every one of them is needed. */
-    OVERLOADED
-  }
+  /**
+   * What else is known of the cluster.
+   *
+   * @param isIdle whether no node runs
+   * @param isStarved whether this monitor lacks processor time, which shows an overload seconds
+   *     before its backlog does
+   * @param hasStopped whether a monitor's process is known to have ended
+   */
+  public record Signs(boolean isIdle, boolean isStarved, Predicate<String> hasStopped) {}
 
   /**
    * Every monitor calls it, so that a new leader knows who has been fit.
    *
    * @param live the members that are live, this one among them
-   * @param starved whether this monitor lacks processor time, which shows an overload seconds
-   *     before its backlog does
    * @param now on the monotonic clock
    */
   public void tick(
       Ledger ledger,
       Map<String, MonitorState> live,
-      NodeMarks marks,
       boolean leads,
-      boolean starved,
+      Signs signs,
       long now) {
     View view = ledger.view();
-    Strain strain = strain(view, live, marks, now);
-    List<String> workers = choose(view.workers(), live, starved ? Strain.OVERLOADED : strain, now);
+    List<String> workers = choose(view.workers(), live, signs, now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);
       for (String name : view.workers()) {
         if (!workers.contains(name)) {
-          LOG.info("{} no longer shares the checking: {}", name, whyOut(name, live.get(name)));
+          LOG.info("{} no longer shares the checking: {}", name, whyOut(live.get(name)));
         }
       }
     }
   }
 
-  private String whyOut(String name, @Nullable MonitorState standing) {
+  private static String whyOut(@Nullable MonitorState standing) {
     if (standing == null) {
       return "it is not heard";
     } else if (!standing.able()) {
@@ -103,49 +87,22 @@ public final class Staffing {
     } else if (standing.diskFails()) {
       return "its disk fails";
     }
-    return slow.isSlow(name)
-        ? "it is much slower than the others"
-        : "it and another monitor do not hear each other";
-  }
-
-  private Strain strain(View view, Map<String, MonitorState> live, NodeMarks marks, long now) {
-    long time = view.rosterTime();
-    boolean gains =
-        lagTrend.gains(
-            time,
-            view.workers().stream()
-                .map(live::get)
-                .filter(Objects::nonNull)
-                .map(MonitorState::judging)
-                .toList());
-    if (live.values().stream().noneMatch(it -> it.judging().isFarBehind())) {
-      inReachAt = now;
-    }
-    if (Surroundings.isIdle(view)) {
-      return Strain.IDLE;
-    } else if (marks.allSentThrough(view, time) - view.overallCheckedThrough() < LATE_MICROS) {
-      return Strain.CURRENT;
-    } else if (gains) {
-      return Strain.CATCHING_UP;
-    }
-    // After an outage all are far behind at once, and a slow worker must still be found quickly.
-    return now - inReachAt > Timing.OVERLOADED ? Strain.OVERLOADED : Strain.LATE;
+    return "it and another monitor do not hear each other";
   }
 
   List<String> choose(
-      List<String> workers, Map<String, MonitorState> live, Strain strain, long now) {
+      List<String> workers, Map<String, MonitorState> live, Signs signs, long now) {
     Map<String, MonitorState> fit = new TreeMap<>(live);
     fit.values().removeIf(standing -> !standing.able());
     if (2 * fit.values().stream().filter(MonitorState::diskFails).count() < fit.size()) {
       fit.values().removeIf(MonitorState::diskFails);
     }
     int load = medianLoad(workers, fit);
-    slow.remove(workers, fit, load, strain, now);
     removeBadlyLinked(workers, fit);
     noteFitness(workers, fit.keySet(), now);
 
     List<String> chosen = new ArrayList<>(fit.keySet());
-    chosen.removeIf(name -> !workers.contains(name) && !mayJoin(name, load, strain, now));
+    chosen.removeIf(name -> !workers.contains(name) && !signs.isIdle && !isCalm(name, now));
     boolean regrouping = now - noneFitAt < REGROUPING_MICROS;
     // With most of the workers gone, waiting would cost more, unless the rest are under way.
     boolean underWay =
@@ -153,22 +110,23 @@ public final class Staffing {
             >= 2;
     boolean enough = 2 * chosen.size() > fit.size() || underWay;
     Set<String> best = new TreeSet<>(enough ? chosen : fit.keySet());
+    boolean overloaded =
+        signs.isStarved
+            || load >= Load.SATURATED_PERCENT
+            || live.values().stream().anyMatch(it -> it.judging().isFarBehind());
     // Moving a worker's share costs more than a short wait if the others could not carry it.
     boolean patient =
-        best.size() < MonitorState.COPIES
-            || load >= BUSY_PERCENT
-            || strain == Strain.OVERLOADED
-            || regrouping;
+        best.size() < MonitorState.COPIES || load >= BUSY_PERCENT || overloaded || regrouping;
     unfitSince.forEach(
         (name, since) -> {
           // Under overload a monitor that is not heard is most likely starved, and not dead.
           MonitorState standing = live.get(name);
           boolean alive =
-              standing != null || strain == Strain.OVERLOADED || load >= STARVED_PERCENT;
+              standing != null || (overloaded && !signs.hasStopped.test(name));
           // One that has restarted is cold, and would hold up those that are under way.
           boolean cold =
               standing != null && standing.judging().held() == 0 && underWay && !regrouping;
-          if (patient && alive && !cold && !slow.isSlow(name) && now - since < STUMBLE_MICROS) {
+          if (patient && alive && !cold && now - since < STUMBLE_MICROS) {
             best.add(name);
           }
         });
@@ -187,10 +145,8 @@ public final class Staffing {
     fit.forEach(name -> fitSince.putIfAbsent(name, now));
   }
 
-  private boolean mayJoin(String name, int load, Strain strain, long now) {
-    long calm = strain == Strain.CATCHING_UP ? CALM_WHILE_CATCHING_UP_MICROS : CALM_MICROS;
-    return strain == Strain.IDLE
-        || (now - fitSince.getOrDefault(name, now) >= calm && !slow.isResting(name, load, now));
+  private boolean isCalm(String name, long now) {
+    return now - fitSince.getOrDefault(name, now) >= CALM_MICROS;
   }
 
   private static int medianLoad(List<String> workers, Map<String, MonitorState> fit) {
@@ -198,7 +154,7 @@ public final class Staffing {
         workers.stream()
             .map(fit::get)
             .filter(Objects::nonNull)
-            .mapToInt(MonitorState::loadPercent)
+            .mapToInt(it -> it.load().percent())
             .sorted()
             .toArray();
     return loads.length == 0 ? 0 : loads[loads.length / 2];

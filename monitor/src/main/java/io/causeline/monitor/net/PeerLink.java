@@ -5,10 +5,13 @@ import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -50,6 +53,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   private volatile long emptyAtNanos = System.nanoTime();
   private volatile boolean proven;
   private volatile boolean closed;
+  private volatile boolean refused;
 
   private @Nullable Channel socket;
   private @Nullable Frame beingWritten;
@@ -69,13 +73,27 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
         thread,
         0,
         () -> {
-          Channel opened = closed ? null : sockets.connect(thread, address, this).channel();
+          if (closed) {
+            return;
+          }
+          ChannelFuture opening = sockets.connect(thread, address, this);
+          opening.addListener(done -> refused = isRefusal(done.cause()));
+          Channel opened = opening.channel();
           // Out of file descriptors, Netty returns a stand-in that throws when it is closed.
-          if (opened != null && opened.isRegistered()) {
+          if (opened.isRegistered()) {
             socket = opened;
             socket.closeFuture().addListener(done -> closeOnThread());
           }
         });
+  }
+
+  private static boolean isRefusal(@Nullable Throwable cause) {
+    return cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+  }
+
+  /** Whether the peer's machine has answered that nothing listens on its port. */
+  boolean wasRefused() {
+    return refused;
   }
 
   boolean send(Frame frame, SendTiming timing) {

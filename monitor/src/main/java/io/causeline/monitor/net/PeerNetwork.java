@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -99,14 +100,21 @@ public final class PeerNetwork {
     return name.equals(self) ? Release.NAME : releases.get(name);
   }
 
-  /** Opens and closes connections as members come and go. Call it often, on the exchange thread. */
-  public void follow(List<String> names, Predicate<String> isLive) {
+  /**
+   * Opens and closes connections as members come and go. Call it often, on the exchange thread.
+   *
+   * @param refused is told of each peer whose port has refused a connection
+   */
+  public void follow(List<String> names, Predicate<String> isLive, Consumer<String> refused) {
     members = names;
     long now = System.nanoTime();
     links.forEach(
         (peer, link) -> {
           if (isLive.test(peer)) {
             link.answeredAtNanos = now;
+          }
+          if (link.wasRefused()) {
+            refused.accept(peer);
           }
           if (link.isClosed()
               || now - link.answeredAtNanos > UNANSWERED_NANOS

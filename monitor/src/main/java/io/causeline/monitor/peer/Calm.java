@@ -37,7 +37,7 @@ public final class Calm {
         && live.size() == view.members().size()
         && now - view.rosterTime() < Timing.RETRY
         && view.rosterTime() - view.overallCheckedThrough() < Timing.GIVING_WAY
-        && live.stream().allMatch(it -> it.able() && it.loadPercent() <= LOAD_PERCENT_MAX);
+        && live.stream().allMatch(it -> it.able() && it.load().percent() <= LOAD_PERCENT_MAX);
   }
 
   /** How long it is until every so-manyth round has been read. {@code now} is cluster time. */

@@ -15,7 +15,7 @@ import java.util.List;
  * @param able whether it is in touch with the ledger and its peers, and its findings get stored
  * @param diskFails whether it has lately failed to write a checkpoint
  * @param hasItsShare whether it has fetched its copies of the records, recent and archived
- * @param loadPercent how busy the busier half of its engine is, unless that is catching up
+ * @param share how much of the checking it takes as a worker
  * @param unheard the members that it has not heard for a while
  * @param chains its checkpoints, by partition
  */
@@ -24,7 +24,8 @@ public record MonitorState(
     boolean able,
     boolean diskFails,
     boolean hasItsShare,
-    int loadPercent,
+    Load load,
+    Share share,
     List<String> unheard,
     Judging judging,
     List<ChainTip> chains) {
@@ -32,11 +33,9 @@ public record MonitorState(
   /** How many monitors hold each piece and each checkpoint. */
   public static final int COPIES = 3;
 
-  public static final int SATURATED_PERCENT = 90;
-
   public static final MonitorState STARTING =
       new MonitorState(
-          false, false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
+          false, false, false, false, Load.NONE, Share.FULL, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
 
   /**
    * How far a monitor has come with its partitions.
@@ -59,15 +58,18 @@ public record MonitorState(
     public boolean holds(int partition) {
       return (held & 1L << partition) != 0;
     }
-  }
 
-  public boolean isSaturated() {
-    return loadPercent >= SATURATED_PERCENT;
+    /** What it awaited when it last spoke, it may have taken since. */
+    public boolean mayHold(int partition) {
+      return ((held | awaited) & 1L << partition) != 0;
+    }
   }
 
   void write(ByteWriter out) {
     out.int8((storing ? 1 : 0) | (able ? 2 : 0) | (diskFails ? 4 : 0) | (hasItsShare ? 8 : 0));
-    out.varint(loadPercent).texts(unheard);
+    load.write(out);
+    out.texts(unheard);
+    share.write(out);
     out.int64(judging.held).int64(judging.awaited);
     out.int64(judging.frontier)
         .int64(judging.needsFrom)
@@ -78,8 +80,9 @@ public record MonitorState(
 
   static MonitorState read(ByteReader in) {
     int flags = in.int8();
-    int loadPercent = in.count();
+    Load load = Load.read(in);
     List<String> unheard = in.texts();
+    Share share = Share.read(in);
     var judging =
         new Judging(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
     List<ChainTip> chains = new ArrayList<>(Keys.PARTITIONS);
@@ -91,7 +94,8 @@ public record MonitorState(
         (flags & 2) != 0,
         (flags & 4) != 0,
         (flags & 8) != 0,
-        loadPercent,
+        load,
+        share,
         unheard,
         judging,
         chains);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class Peers {
   private final String self;
   private final LongSupplier monotonic;
   private final Map<String, Peer> heard = new ConcurrentHashMap<>();
+
+  /** The peers whose ports have refused a connection since they were last live. */
+  private final Set<String> stopped = ConcurrentHashMap.newKeySet();
 
   private volatile List<String> members;
   private volatile List<String> voters;
@@ -145,7 +149,21 @@ public final class Peers {
     Heartbeat.Details details = before == null ? Heartbeat.Details.NONE : before.details();
     details = Objects.requireNonNullElse(heartbeat.details(), details);
     heard.put(name, new Peer(name, heartbeat, details, now, confirmedAt));
-    return now - confirmedAt <= LIVE_MICROS;
+    boolean isRecent = now - confirmedAt <= LIVE_MICROS;
+    if (isRecent) {
+      stopped.remove(name);
+    }
+    return isRecent;
+  }
+
+  /** Its machine has refused a connection, so its process has ended, and no silence is awaited. */
+  public void refused(String name) {
+    stopped.add(name);
+  }
+
+  /** Whether its process is known to have ended. One that is only unheard may be starved. */
+  public boolean hasStopped(String name) {
+    return stopped.contains(name);
   }
 
   /** The times for a heartbeat that goes to a peer now. */
@@ -201,6 +219,7 @@ public final class Peers {
     Peer peer = heard.get(name);
     return peer != null
             && !isForeign(peer)
+            && !hasStopped(name)
             && monotonic.getAsLong() - peer.confirmedAt() <= LIVE_MICROS
         ? peer
         : null;

@@ -3,14 +3,19 @@ package io.causeline.monitor.placement;
 import io.causeline.engine.host.Owners;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.Share;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Which monitor does what, as one monitor sees it at one moment. Any thread may use it. */
@@ -23,6 +28,9 @@ public final class Assignment implements Owners {
 
   /** Those that are saturated though they have no share of the checking. */
   private final Set<String> swamped;
+
+  /** What each member last said, also one that is no longer heard. */
+  private final Map<String, Share> shares;
 
   private final Set<String> givenUp;
 
@@ -41,6 +49,7 @@ public final class Assignment implements Owners {
       Set<String> storing,
       Set<String> diskFails,
       Set<String> swamped,
+      Map<String, Share> shares,
       Set<String> givenUp,
       Set<String> replaced) {
     this.self = self;
@@ -49,10 +58,14 @@ public final class Assignment implements Owners {
     this.storing = storing;
     this.diskFails = diskFails;
     this.swamped = swamped;
+    this.shares = shares;
     this.givenUp = givenUp;
     this.replaced = replaced;
     live = new HashSet<>(workers);
     live.retainAll(storing);
+    if (live.stream().anyMatch(it -> share(it).parts() > 0)) {
+      live.removeIf(it -> share(it).parts() == 0);
+    }
     answering =
         Stream.concat(workers.stream(), storing.stream())
             .filter(name -> !swamped.contains(name))
@@ -61,11 +74,7 @@ public final class Assignment implements Owners {
             .toList();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       List<String> order = partitions.order(partition);
-      String owner =
-          order.stream()
-              .filter(it -> workers.contains(it) && !replaced.contains(it))
-              .findFirst()
-              .orElse(order.get(0));
+      String owner = takerOf(partition);
       owners.add(owner);
       keepers.add(
           Stream.concat(Stream.of(owner), order.stream())
@@ -85,6 +94,7 @@ public final class Assignment implements Owners {
         Set.of(),
         Set.of(),
         Set.of(),
+        Map.of(),
         Set.of(),
         Set.of());
   }
@@ -95,25 +105,29 @@ public final class Assignment implements Owners {
     boolean sameMembers = members.equals(partitions.members());
     Set<String> nowStoring = names(all, MonitorState::storing);
     Set<String> nowFailing = names(all, MonitorState::diskFails);
-    Set<String> nowSwamped = names(all, MonitorState::isSaturated);
-    assigned.forEach(nowSwamped::remove);
+    Set<String> nowSwamped = names(all, it -> it.load().isSaturated());
+    Map<String, Share> nowShares = new HashMap<>(shares);
+    all.forEach((name, standing) -> nowShares.put(name, standing.share()));
+    nowShares.keySet().retainAll(members);
+    nowSwamped.removeIf(it -> assigned.contains(it) && nowShares.getOrDefault(it, Share.FULL).parts() > 0);
     if (sameMembers
         && assigned.equals(workers)
         && nowStoring.equals(storing)
         && nowFailing.equals(diskFails)
-        && nowSwamped.equals(swamped)) {
+        && nowSwamped.equals(swamped)
+        && nowShares.equals(shares)) {
       return this;
     }
     PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
     return new Assignment(
-        self, order, assigned, nowStoring, nowFailing, nowSwamped, givenUp, replaced);
+        self, order, assigned, nowStoring, nowFailing, nowSwamped, nowShares, givenUp, replaced);
   }
 
   /** The same, with the members that are down and whose copies are to be made again. */
   public Assignment givingUp(Set<String> absent) {
     return absent.equals(givenUp)
         ? this
-        : new Assignment(self, partitions, workers, storing, diskFails, swamped, absent, replaced);
+        : new Assignment(self, partitions, workers, storing, diskFails, swamped, shares, absent, replaced);
   }
 
   /**
@@ -128,17 +142,48 @@ public final class Assignment implements Owners {
     unheard.removeAll(heard);
     return unheard.equals(replaced)
         ? this
-        : new Assignment(self, partitions, workers, storing, diskFails, swamped, givenUp, unheard);
+        : new Assignment(self, partitions, workers, storing, diskFails, swamped, shares, givenUp, unheard);
   }
 
   @Override
   public String ofSlice(long slice) {
     List<String> members = partitions.members();
     String first = members.get(Math.floorMod(slice, members.size()));
-    if (isLive(first)) {
+    if (isLive(first) && share(first).partsAt(slice) == Share.PARTS) {
       return first;
     }
-    return SliceOrder.of(slice, members).stream().filter(this::isLive).findFirst().orElse(self);
+    List<String> order = SliceOrder.of(slice, members);
+    // It stays among the monitors that hold it, so a new share moves no piece.
+    List<String> holding =
+        order.stream().filter(storing::contains).limit(MonitorState.COPIES).filter(this::isLive).toList();
+    return taker(
+            holding,
+            it -> share(it).partsAt(slice),
+            it -> SliceOrder.ticket(slice, order.indexOf(it), members.size()))
+        .or(() -> order.stream().filter(this::isLive).findFirst())
+        .orElse(self);
+  }
+
+  private String takerOf(int partition) {
+    List<String> order = partitions.order(partition);
+    return taker(
+            order.stream().filter(it -> workers.contains(it) && !replaced.contains(it)).toList(),
+            it -> share(it).parts(),
+            it -> partitions.ticket(partition, it))
+        .orElse(order.get(0));
+  }
+
+  /** The first whose share exceeds its ticket, or else the first with the greatest share. */
+  private static Optional<String> taker(
+      List<String> order, ToIntFunction<String> parts, ToIntFunction<String> ticket) {
+    return order.stream()
+        .filter(it -> parts.applyAsInt(it) > ticket.applyAsInt(it))
+        .findFirst()
+        .or(() -> order.stream().max(Comparator.comparingInt(parts)));
+  }
+
+  private Share share(String member) {
+    return shares.getOrDefault(member, Share.FULL);
   }
 
   @Override
@@ -151,14 +196,14 @@ public final class Assignment implements Owners {
     return partitions.members().contains(monitor) && !givenUp.contains(monitor);
   }
 
-  /** One that was taken out for being slow must not be asked about the slices that it linked. */
+  /** One that is too slow for any share must not be asked about the slices that it linked. */
   @Override
   public boolean isLive(String monitor) {
     return live.contains(monitor);
   }
 
   /**
-   * One that was taken out for being slow still has its archive, once it has time to answer. A
+   * One that is too slow for any share still has its archive, once it has time to answer. A
    * worker that is not heard is about to start, or to be taken out.
    */
   @Override

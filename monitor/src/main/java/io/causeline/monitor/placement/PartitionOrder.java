@@ -1,5 +1,6 @@
 package io.causeline.monitor.placement;
 
+import io.causeline.monitor.peer.Share;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +24,9 @@ final class PartitionOrder {
   private final List<String> members;
   private final List<List<String>> orders = new ArrayList<>();
 
+  /** For each partition and rank, the share that its monitor must exceed to take the partition. */
+  private final int[][] tickets;
+
   private record Wish(int partition, String member, long strength) {}
 
   PartitionOrder(List<String> members) {
@@ -40,6 +44,12 @@ final class PartitionOrder {
       Map<String, Integer> load = new HashMap<>();
       groups.forEach((before, partitions) -> shareOut(before, partitions, load));
     }
+    tickets = new int[Keys.PARTITIONS][members.size()];
+    for (int rank = 0; rank < members.size(); rank++) {
+      for (String member : members) {
+        giveTickets(member, rank);
+      }
+    }
   }
 
   List<String> members() {
@@ -48,6 +58,27 @@ final class PartitionOrder {
 
   List<String> order(int partition) {
     return orders.get(partition);
+  }
+
+  int ticket(int partition, String member) {
+    return tickets[partition][order(partition).indexOf(member)];
+  }
+
+  /** What a monitor passes on goes to each of the next ones in turn. */
+  private void giveTickets(String member, int rank) {
+    Map<String, Integer> passedTo = new HashMap<>();
+    Map<Integer, Integer> turns = new LinkedHashMap<>();
+    int nextRank = Math.min(rank + 1, members.size() - 1);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (order(partition).get(rank).equals(member)) {
+        turns.put(partition, passedTo.merge(order(partition).get(nextRank), 1, Integer::sum));
+      }
+    }
+    List<Integer> own = new ArrayList<>(turns.keySet());
+    own.sort(Comparator.comparing(partition -> turns.getOrDefault(partition, 0)));
+    for (int at = 0; at < own.size(); at++) {
+      tickets[own.get(at)][rank] = Share.PARTS - 1 - (2 * at + 1) * Share.PARTS / (2 * own.size());
+    }
   }
 
   /** Gives each partition its next monitor. {@code load} counts them for the whole rank. */

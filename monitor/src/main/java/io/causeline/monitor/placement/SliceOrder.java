@@ -1,5 +1,6 @@
 package io.causeline.monitor.placement;
 
+import io.causeline.monitor.peer.Share;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,7 +9,18 @@ import java.util.List;
  * turns as well, so the slices of dead monitors fall evenly on the rest.
  */
 final class SliceOrder {
+  /** Multiples of these, as fractions of 2^64, spread evenly and apart from each other. */
+  private static final long[] STRIDES = {
+    0x9E3779B97F4A7C15L, 0x6A09E667F3BCC909L, 0xBB67AE8584CAA73BL
+  };
+
   private SliceOrder() {}
+
+  /** The share that the monitor of this rank must exceed to take the slice. */
+  static int ticket(long slice, int rank, int members) {
+    long fraction = (slice / members * STRIDES[rank % STRIDES.length]) >>> Integer.SIZE;
+    return (int) (fraction * Share.PARTS >>> Integer.SIZE);
+  }
 
   static List<String> of(long slice, List<String> members) {
     List<String> left = new ArrayList<>(members);

@@ -3,10 +3,14 @@ package io.causeline.monitor.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.Share;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StaffingTest {
@@ -16,7 +20,8 @@ class StaffingTest {
   private final Staffing staffing = new Staffing();
   private final Map<String, MonitorState> live = new HashMap<>();
   private List<String> workers = ALL;
-  private Staffing.Strain strain = Staffing.Strain.LATE;
+  private final Set<String> stopped = new HashSet<>();
+  private boolean isStarved;
   private long now;
 
   StaffingTest() {
@@ -28,43 +33,8 @@ class StaffingTest {
     live.remove("c");
     assertThat(after(1)).containsExactly("a", "b", "d", "e");
     stands("c", 0);
-    strain = Staffing.Strain.CURRENT;
     assertThat(after(3)).doesNotContain("c");
     assertThat(after(1)).isEqualTo(ALL);
-  }
-
-  @Test
-  void aMonitorThatIsTooSlowStaysOutLongerEachTime() {
-    for (int rest : new int[] {4, 4, 4, 4, 8, 16}) {
-      stands("b", 100);
-      strain = Staffing.Strain.LATE;
-      assertThat(after(1)).doesNotContain("b");
-      strain = Staffing.Strain.CURRENT;
-      stands("b", 0);
-      assertThat(after(rest - 1)).doesNotContain("b");
-      assertThat(after(1)).isEqualTo(ALL);
-    }
-  }
-
-  @Test
-  void nobodyIsTakenOutWhenTheOthersHaveNoRoomForItsWork() {
-    ALL.forEach(name -> stands(name, 70));
-    stands("b", 100);
-    assertThat(after(5)).isEqualTo(ALL);
-  }
-
-  @Test
-  void aBusyMonitorStaysWhileCheckingIsCurrentAndForSomeSecondsOfOverload() {
-    stands("b", 100);
-    strain = Staffing.Strain.CURRENT;
-    assertThat(after(20)).isEqualTo(ALL);
-
-    stands("b", 10);
-    after(1);
-    stands("b", 100);
-    strain = Staffing.Strain.OVERLOADED;
-    assertThat(after(5)).isEqualTo(ALL);
-    assertThat(after(1)).doesNotContain("b");
   }
 
   @Test
@@ -85,7 +55,7 @@ class StaffingTest {
 
   @Test
   void nobodyLosesItsShareForAShortFaultWhileAllAreOverloaded() {
-    strain = Staffing.Strain.OVERLOADED;
+    isStarved = true;
     live.remove("d");
     live.put("b", MonitorState.STARTING);
     assertThat(after(5)).isEqualTo(ALL);
@@ -93,81 +63,37 @@ class StaffingTest {
   }
 
   @Test
-  void aWeakMachineStaysOutForMinutesUnlessTheOthersRunOutOfRoom() {
-    ALL.forEach(name -> stands(name, 45));
-    stands("b", 100);
-    assertThat(after(3)).isEqualTo(ALL);
-    assertThat(after(1)).doesNotContain("b");
-    stands("b", 0);
-    assertThat(after(60)).doesNotContain("b");
-    ALL.forEach(name -> stands(name, name.equals("b") ? 0 : 95));
-    assertThat(after(1)).isEqualTo(ALL);
-  }
-
-  @Test
-  void aRestIsShortIfTheOthersOnlySeemedToBeUnderLoad() {
-    List.of("a", "b", "c").forEach(name -> stands(name, 50));
-    after(1);
-    ALL.forEach(name -> stands(name, name.equals("b") ? 100 : 0));
-    assertThat(after(4)).doesNotContain("b");
-    strain = Staffing.Strain.CURRENT;
-    stands("b", 0);
-    assertThat(after(3)).doesNotContain("b");
-    assertThat(after(1)).isEqualTo(ALL);
-  }
-
-  @Test
-  void aLongRestOutlastsALullThatComesLater() {
-    ALL.forEach(name -> stands(name, name.equals("b") ? 100 : 45));
-    assertThat(after(4)).doesNotContain("b");
-    strain = Staffing.Strain.CURRENT;
-    stands("b", 0);
-    after(10);
-    ALL.forEach(name -> stands(name, 0));
-    assertThat(after(60)).doesNotContain("b");
-  }
-
-  @Test
-  void aMonitorJoinsLaterWhileTheOthersAreCatchingUp() {
-    strain = Staffing.Strain.CATCHING_UP;
-    live.remove("c");
-    after(1);
-    stands("c", 0);
-    assertThat(after(20)).doesNotContain("c");
-    assertThat(after(1)).isEqualTo(ALL);
-  }
-
-  @Test
-  void aHiccupUnderLoadMovesNothingThoughTheOthersWaitIdle() {
-    ALL.forEach(name -> stands(name, 25));
-    after(1);
-    ALL.forEach(name -> stands(name, 5));
-    stands("b", 100);
-    assertThat(after(3)).isEqualTo(ALL);
-  }
-
-  @Test
   void afterAnOutageTheFirstThreeToReturnDoNotTakeAllTheWork() {
     ALL.forEach(name -> live.put(name, MonitorState.STARTING));
-    staffing.choose(workers, live, strain, now);
+    staffing.choose(workers, live, signs(), now);
     var judging = new MonitorState.Judging(1, 0, 1, 1, 1, 0);
     for (String name : List.of("a", "b", "c")) {
       live.put(
           name,
-          new MonitorState(true, true, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
+          new MonitorState(true, true, false, true, Load.NONE, Share.FULL, List.of(), judging, ChainTip.NONE_OF_ANY));
     }
 
     assertThat(after(1)).isEqualTo(ALL);
   }
 
   @Test
-  void aMonitorThatIsStillSaturatedAfterItsRestStaysOut() {
+  void aMonitorThatHasStoppedGoesAtOnceThoughAllAreOverloaded() {
+    isStarved = true;
+    ALL.forEach(name -> stands(name, 100));
+    live.remove("b");
+    live.remove("d");
+    stopped.add("d");
+    assertThat(after(1)).containsExactly("a", "b", "c", "e");
+  }
+
+  @Test
+  void aSlowMonitorStays() {
     stands("b", 100);
-    assertThat(after(10)).doesNotContain("b");
-    strain = Staffing.Strain.CURRENT;
-    assertThat(after(10)).doesNotContain("b");
-    stands("b", 0);
-    assertThat(after(1)).isEqualTo(ALL);
+    assertThat(after(60)).isEqualTo(ALL);
+  }
+
+  private Staffing.Signs signs() {
+    return new Staffing.Signs(false, isStarved, stopped::contains);
   }
 
   private void stands(String name, int load, String... unheard) {
@@ -178,7 +104,8 @@ class StaffingTest {
             true,
             false,
             true,
-            load,
+            Load.of(load),
+            Share.FULL,
             List.of(unheard),
             MonitorState.Judging.NONE,
             ChainTip.NONE_OF_ANY));
@@ -187,7 +114,7 @@ class StaffingTest {
   private List<String> after(int seconds) {
     for (int second = 0; second < seconds; second++) {
       now += SECOND;
-      workers = staffing.choose(workers, live, strain, now);
+      workers = staffing.choose(workers, live, signs(), now);
     }
     return workers;
   }

@@ -6,7 +6,9 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.Share;
 import io.causeline.monitor.peer.UnreachableMembers;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.Keys;
@@ -94,7 +96,7 @@ class WholeCopiesTest {
     var judgesAll = new MonitorState.Judging(-1, 0, 0, 0, 0, 0);
     live.put(
         "a",
-        new MonitorState(true, true, true, true, 0, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
+        new MonitorState(true, true, true, true, Load.NONE, Share.FULL, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
     stands("b", true, false, ChainTip.NONE_OF_ANY);
     assertThat(after(60)).isEmpty();
 
@@ -115,7 +117,7 @@ class WholeCopiesTest {
     live.put(
         name,
         new MonitorState(
-            true, true, diskFails, hasItsShare, 0, List.of(), MonitorState.Judging.NONE, chains));
+            true, true, diskFails, hasItsShare, Load.NONE, Share.FULL, List.of(), MonitorState.Judging.NONE, chains));
   }
 
   private Set<Object> after(int seconds) {

@@ -34,10 +34,10 @@ class PeerBench {
     var counters = new Counters();
     try (var transport = new Sockets(tls, 1, Runnable::run, counters)) {
       var far = new PeerNetwork(transport, SENDER, 2, Runnable::run, counters);
-      far.follow(List.of(SENDER), peer -> true);
+      far.follow(List.of(SENDER), peer -> true, peer -> {});
       far.listen("127.0.0.1", PORT, (peer, type, body) -> received.addAndGet(body.length));
       var near = new PeerNetwork(transport, SENDER, 2, Runnable::run, counters);
-      near.follow(List.of(RECEIVER), peer -> true);
+      near.follow(List.of(RECEIVER), peer -> true, peer -> {});
       await().until(() -> near.send(RECEIVER, 1, new byte[0], SendTiming.AHEAD));
       transport.readInRounds(true, 0);
       for (int megabytes : new int[] {200, 20, 200, 400, 800}) {

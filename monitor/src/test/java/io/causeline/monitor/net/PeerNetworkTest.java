@@ -102,7 +102,7 @@ class PeerNetworkTest {
     try (ServerSocket listener = new ServerSocket(0)) {
       // This leads to the listener, but is not a loopback address.
       String outside = "0.0.0.0:" + (listener.getLocalPort() - 1);
-      network(SENDER, null).follow(List.of(outside), peer -> true);
+      network(SENDER, null).follow(List.of(outside), peer -> true, peer -> {});
       assertThat(counters.snapshot()).containsEntry("badConnectionsTotal", 1L);
       listener.setSoTimeout(1);
       assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
@@ -127,7 +127,7 @@ class PeerNetworkTest {
     receiver = "127.0.0.1:" + (port - 1);
     // It is named as the sender is, so that it hears the sender and has nobody to connect to.
     PeerNetwork far = network(SENDER, tls);
-    far.follow(List.of(SENDER), peer -> true);
+    far.follow(List.of(SENDER), peer -> true, peer -> {});
     far.listen(
         "127.0.0.1",
         port,
@@ -137,7 +137,7 @@ class PeerNetworkTest {
           receiverRuns.release();
         });
     PeerNetwork near = network(SENDER, tls);
-    near.follow(List.of(receiver), peer -> true);
+    near.follow(List.of(receiver), peer -> true, peer -> {});
     await().atMost(EVENTUALLY).until(() -> near.send(receiver, 9, new byte[0], SendTiming.AHEAD));
     assertThat(received.take().type()).isEqualTo(9);
     return near;

@@ -3,7 +3,9 @@ package io.causeline.monitor.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.Share;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AssignmentTest {
   private static final MonitorState STORING =
       new MonitorState(
-          true, true, false, true, 0, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
+          true, true, false, true, Load.NONE, Share.FULL, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
 
   @Test
   void anyTwoOfFiveLeaveTheirPartitionsAndSlicesEvenlyToTheRest() {
