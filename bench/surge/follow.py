@@ -65,6 +65,8 @@ def read_status(folder, latest, counts):
                 silent=sum(it["state"] == "silent" for it in status["nodes"]),
                 gaps=status["gaps"],
                 owned=[figures[name].get("partitionsOwned", 0) for name in sorted(figures)],
+                loads=[figures[name].get("loadPercent", 0) for name in sorted(figures)],
+                shares=[figures[name].get("sharePercent", 100) for name in sorted(figures)],
             )
             time.sleep(1 - time.time() % 1)
         except (OSError, HTTPException, KeyError, TypeError, ValueError):

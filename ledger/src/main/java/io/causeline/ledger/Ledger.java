@@ -179,6 +179,12 @@ public interface Ledger extends Changes, AutoCloseable {
   void resign();
 
   /**
+   * Says that the leader of this name is not heard, so that an election need not wait for Raft's
+   * timers. Call it often meanwhile. It does nothing unless a majority misses that leader too.
+   */
+  void missLeader(String name);
+
+  /**
    * Lets the first monitors found a new cluster, if none of them has data.
    *
    * @return whether this monitor has a cluster already

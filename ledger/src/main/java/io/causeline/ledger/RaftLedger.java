@@ -359,6 +359,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public void missLeader(String name) {
+    leading.after(0, () -> supervisor.missLeader(name));
+  }
+
+  @Override
   public boolean allowFounding() {
     return supervisor.allowFounding();
   }

@@ -174,7 +174,11 @@ public final class Exchange {
     // After a pause every peer looks dead, until its heartbeats have been read.
     if (!peers.justPaused()) {
       unreachableMembers.follow(peers.members(), live, oneMayLeave(live), machine.monotonic());
-      stages.reassign(view, live, unreachableMembers.givenUp(), awaitsNewLeader(view, live));
+      boolean isElecting = awaitsNewLeader(view, live);
+      if (isElecting && view.health().leader() != null) {
+        around.ledger().missLeader(view.health().leader());
+      }
+      stages.reassign(view, live, unreachableMembers.givenUp(), isElecting);
       wholeCopies.follow(view, live, unreachableMembers, machine.monotonic());
     }
     stages.relay.tick();
@@ -273,7 +277,7 @@ public final class Exchange {
             .map(Peers.Peer::standing)
             .toList();
     if (!view.workers().contains(peers.self())) {
-      share.standBy(others, machine.monotonic());
+      share.standBy(others, Surroundings.isIdle(view), machine.monotonic());
     } else if (!peers.justPaused()) {
       long now = view.rosterTime();
       MonitorState.Judging own = stages.keys.judging();

@@ -340,9 +340,11 @@ public final class Stages {
   }
 
   Load load() {
-    long linking = sliceLoop.busyMicros() + machine.linkingMicros();
-    var work = new LoadMeter.Work(linking, keyLoop.busyMicros(), slices.records());
-    return load.measure(machine.monotonic(), work, keys.judging());
+    return load.measure(
+        machine.monotonic(),
+        sliceLoop.busyMicros() + machine.linkingMicros(),
+        keyLoop.busyMicros(),
+        keys.judging().frontier());
   }
 
   /** A piece that is not held stays with its intake and its agent, and comes again. */

@@ -167,6 +167,14 @@ public final class Supervisor implements AutoCloseable {
     return leadWatch;
   }
 
+  /** Any thread may call it, and it does not wait. */
+  public void missLeader(String name) {
+    Contact current = contact;
+    if (current != null) {
+      current.canvass().missLeader(name);
+    }
+  }
+
   public long outage() {
     long current = outage;
     if (current == 0 || problem() == null) {

@@ -20,6 +20,7 @@ public final class Contact {
 
   private final RaftInstance instance;
   private final PeerCalls peers;
+  private final Canvass canvass;
   private List<Voter> answering = List.of();
   private long complaintDueNanos = System.nanoTime();
   private int complaints;
@@ -28,14 +29,21 @@ public final class Contact {
   public Contact(RaftInstance instance, PeerCalls peers) {
     this.instance = instance;
     this.peers = peers;
+    canvass = new Canvass(instance, peers);
+  }
+
+  /** Any thread may use it. */
+  public Canvass canvass() {
+    return canvass;
   }
 
   public void onLed() {
-    answering = List.of();
+    canvass.keepOpen();
+    answering = canvass.connected();
     complaints = 0;
   }
 
-  /** An election needs each voter that has begun to answer. */
+  /** An election needs each voter that has begun to answer. Connections that work are kept. */
   public void onLeaderless(List<ReplicaStatus> answers) {
     complaints = 0;
     List<Voter> before = answering;

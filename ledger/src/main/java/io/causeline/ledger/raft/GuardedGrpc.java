@@ -34,6 +34,7 @@ import org.apache.ratis.util.ProtoUtils;
  */
 public final class GuardedGrpc implements RpcType {
   static final String SENDERS = "causeline.senders";
+  static final String VOTE_ANSWERS = "causeline.vote-answers";
 
   @Override
   public String name() {
@@ -54,8 +55,9 @@ public final class GuardedGrpc implements RpcType {
       @Override
       public GrpcServices newRaftServerRpc(RaftServer server) {
         Class<?>[] type = {RaftServer.class};
+        var guard = new Guard(server, parameters.getNonNull(VOTE_ANSWERS, VoteAnswers.class));
         return super.newRaftServerRpc(
-            (RaftServer) Proxy.newProxyInstance(type[0].getClassLoader(), type, new Guard(server)));
+            (RaftServer) Proxy.newProxyInstance(type[0].getClassLoader(), type, guard));
       }
     };
   }
@@ -68,9 +70,10 @@ public final class GuardedGrpc implements RpcType {
 
     private final RaftServer server;
     private final List<Append> unanswered = new ArrayList<>();
-    private final VoteAnswers voteAnswers = new VoteAnswers();
+    private final VoteAnswers voteAnswers;
 
-    Guard(RaftServer server) {
+    Guard(RaftServer server, VoteAnswers voteAnswers) {
+      this.voteAnswers = voteAnswers;
       this.server = server;
     }
 

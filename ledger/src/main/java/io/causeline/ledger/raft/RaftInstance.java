@@ -8,6 +8,13 @@ import io.causeline.ledger.security.OwnerFilter;
 import io.causeline.ledger.security.ResumptionFilter;
 import io.causeline.ledger.store.DataFolder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -60,7 +67,7 @@ public final class RaftInstance implements AutoCloseable {
 
   private static final Set<String> FREQUENT_CALLS =
       Set.of(Call.GATHER.name(), Call.PROGRESS.name());
-  private static final Executor BLOCKING_CALLS =
+  static final Executor BLOCKING_CALLS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("ledger-call", true));
 
   private final Voter self;
@@ -83,6 +90,7 @@ public final class RaftInstance implements AutoCloseable {
 
   private final Stall stall = new Stall();
   private final Senders senders = new Senders();
+  private final VoteAnswers voteAnswers = new VoteAnswers();
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable RaftMachine machine;
@@ -99,6 +107,7 @@ public final class RaftInstance implements AutoCloseable {
     self = new Voter(config.self().name(), instanceId, config.self().ledgerAddress());
     Parameters parameters = new Parameters();
     parameters.put(GuardedGrpc.SENDERS, senders, Senders.class);
+    parameters.put(GuardedGrpc.VOTE_ANSWERS, voteAnswers, VoteAnswers.class);
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, types) ->
@@ -208,6 +217,48 @@ public final class RaftInstance implements AutoCloseable {
         server.transferLeadershipAsync(
             new TransferLeadershipRequest(
                 client, self.id(), groupId(), calls.incrementAndGet(), successor, 1_000));
+  }
+
+  Canvass.Answer ownAnswer() {
+    RaftServer.Division group = Objects.requireNonNull(division);
+    return new Canvass.Answer(self, voteAnswers.missesLeader(group), VoteAnswers.lastEntry(group));
+  }
+
+  /** It goes through the connection that a real request for a vote would take. */
+  CompletableFuture<Canvass.Answer> canvass(Voter other) {
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(header(self, other))
+            .setPreVote(true)
+            .setCandidateTerm(VoteAnswers.CANVASS_TERM)
+            .build();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            RequestVoteReplyProto reply = server.getServerRpc().requestVote(request);
+            return new Canvass.Answer(
+                other, reply.getServerReply().getSuccess(), TermIndex.valueOf(reply.getLastEntry()));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        BLOCKING_CALLS);
+  }
+
+  /** As if that leader had handed the lead on. Ratis refuses if another leads by now. */
+  void standInPlaceOf(Voter leader) throws IOException {
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(header(leader, self))
+            .setLeaderLastEntry(ownAnswer().lastEntry().toProto())
+            .build());
+  }
+
+  private RaftRpcRequestProto.Builder header(Voter from, Voter to) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(from.id().toByteString())
+        .setReplyId(to.id().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId()));
   }
 
   public Senders senders() {

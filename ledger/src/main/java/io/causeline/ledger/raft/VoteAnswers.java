@@ -17,8 +17,14 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 
-/** Mends two faults in how Ratis answers requests for a vote. */
+/** Mends two faults in how Ratis answers requests for a vote, and answers a {@link Canvass}. */
 final class VoteAnswers {
+  /** A request for a vote in this term, which no candidate has, is a canvass. */
+  static final long CANVASS_TERM = -1;
+
+  /** A leader calls after half of the least election timeout. */
+  private static final long MISSED_MILLIS = RaftSettings.ELECTION_MILLIS_MIN * 6 / 10;
+
   private final Map<RaftPeerId, RaftPeerId> candidateByShownId = new HashMap<>();
   private long term;
   private volatile long ledAtNanos = System.nanoTime();
@@ -29,16 +35,30 @@ final class VoteAnswers {
 
   RequestVoteReplyProto answer(RequestVoteRequestProto request, RaftServer.Division voter)
       throws IOException {
-    DivisionInfo info = voter.getInfo();
-    boolean deserted =
-        info.isFollower()
-            && info.getLifeCycleState().isRunning()
-            && info.getLeaderId() != null
-            && System.nanoTime() - ledAtNanos
-                > TimeUnit.MILLISECONDS.toNanos(RaftSettings.ELECTION_MILLIS_MIN);
-    return request.getPreVote() && deserted
+    if (request.getCandidateTerm() == CANVASS_TERM) {
+      return reply(request, voter, missesLeader(voter));
+    }
+    return request.getPreVote() && isDeserted(voter, RaftSettings.ELECTION_MILLIS_MIN)
         ? preVote(request, voter)
         : voter.getRaftServer().requestVote(admit(request, voter));
+  }
+
+  boolean missesLeader(RaftServer.Division voter) {
+    return isDeserted(voter, MISSED_MILLIS);
+  }
+
+  private boolean isDeserted(RaftServer.Division voter, long millis) {
+    DivisionInfo info = voter.getInfo();
+    return info.isFollower()
+        && info.getLifeCycleState().isRunning()
+        && info.getLeaderId() != null
+        && System.nanoTime() - ledAtNanos > TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  static TermIndex lastEntry(RaftServer.Division voter) {
+    return Objects.requireNonNullElse(
+        voter.getRaftLog().getLastEntryTermIndex(),
+        voter.getStateMachine().getLastAppliedTermIndex());
   }
 
   /**
@@ -48,21 +68,23 @@ final class VoteAnswers {
    */
   private static RequestVoteReplyProto preVote(
       RequestVoteRequestProto request, RaftServer.Division voter) {
-    TermIndex own =
-        Objects.requireNonNullElse(
-            voter.getRaftLog().getLastEntryTermIndex(),
-            voter.getStateMachine().getLastAppliedTermIndex());
+    TermIndex candidates = TermIndex.valueOf(request.getCandidateLastEntry());
+    return reply(request, voter, candidates.compareTo(lastEntry(voter)) >= 0);
+  }
+
+  private static RequestVoteReplyProto reply(
+      RequestVoteRequestProto request, RaftServer.Division voter, boolean agrees) {
     RaftRpcRequestProto asked = request.getServerRequest();
     return RequestVoteReplyProto.newBuilder()
         .setTerm(voter.getInfo().getCurrentTerm())
-        .setLastEntry(own.toProto())
+        .setLastEntry(lastEntry(voter).toProto())
         .setServerReply(
             RaftRpcReplyProto.newBuilder()
                 .setRequestorId(asked.getRequestorId())
                 .setReplyId(asked.getReplyId())
                 .setRaftGroupId(asked.getRaftGroupId())
                 .setCallId(asked.getCallId())
-                .setSuccess(TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(own) >= 0))
+                .setSuccess(agrees))
         .build();
   }
 

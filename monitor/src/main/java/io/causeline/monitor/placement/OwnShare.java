@@ -5,7 +5,6 @@ import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.Share;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,20 +19,25 @@ public final class OwnShare {
   /** A monitor that joins busy ones may be cold, and then its work costs several times as much. */
   private static final int JOINING_PARTS = Share.PARTS / 3;
 
-  /** Beside monitors that are no busier than this, even a cold one can do as much. */
+  /** Others that are no busier than this could do all its work with ease, cold or not. */
   private static final int LIGHT_PERCENT = 15;
 
-  /** A lowered share is meant to keep it this busy, unless its speed calls for more. */
-  private static final int LOWERED_PERCENT = 70;
+  /** Others that are busier than this have no room for its work. */
+  private static final int ROOM_PERCENT = 65;
 
-  /** The same for a raised one. Between the two, nothing moves. */
+  /** A lowered share is meant to keep it this busy. */
+  private static final int LOWERED_PERCENT = 80;
+
+  /** A raised one is meant to keep it this busy, or this far below the others. */
   private static final int RAISED_PERCENT = 60;
 
-  /** A share is too large if it is so many times what the monitor's speed calls for. */
-  private static final double SLOWER = 1.4;
+  private static final int BELOW_OTHERS_PERCENT = 15;
 
-  /** A load tells of a change only once all of it was measured afterwards. */
-  private static final long MEASURED_MICROS = Load.WINDOW_MICROS;
+  /**
+   * Under load, a restore, a collection or a compilation saturates a sound monitor for a moment,
+   * and moving a partition costs as much as judging it for seconds.
+   */
+  private static final long SLOW_MICROS = Timing.RETRY * 3 / 2;
 
   /** It takes more after this long with room. After a few vain tries that doubles each time. */
   private static final long ROOM_MICROS = 2 * Timing.RETRY;
@@ -47,6 +51,7 @@ public final class OwnShare {
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private Share share = Share.FULL;
+  private long keptUpAt;
   private long loweredAt = NEVER;
   private long raisedAt = NEVER;
   private int vainTries;
@@ -61,31 +66,35 @@ public final class OwnShare {
   }
 
   /** Call it while this monitor is no worker. */
-  public void standBy(List<MonitorState> workers, long now) {
-    share = Share.of(median(workers, Load::percent) > LIGHT_PERCENT ? JOINING_PARTS : Share.PARTS);
+  public void standBy(List<MonitorState> workers, boolean isIdle, long now) {
+    share = Share.of(!isIdle && !workers.isEmpty() && medianPercent(workers) > LIGHT_PERCENT ? JOINING_PARTS : Share.PARTS);
+    keptUpAt = now;
     noteNoRoom(now);
   }
 
   /**
    * Call it while this monitor is a worker.
    *
-   * @param others the other workers that are heard
-   * @param isLate whether its partitions are behind, other than by waiting for nodes
+   * @param workers the other workers that are heard
+   * @param isLate whether checking is behind, other than by waiting for nodes
    * @param nextSlice the first slice that nobody has asked for yet
    * @param now on the monotonic clock
    */
   public void follow(
-      Load own, List<MonitorState> others, boolean isLate, long nextSlice, long now) {
+      Load own, List<MonitorState> workers, boolean isLate, long nextSlice, long now) {
     int parts = share.parts();
-    double fair = Share.PARTS * speed(own, others);
-    boolean holdsUp = isLate && own.isSaturated() && own.need() >= Load.SATURATED_PERCENT;
-    if (holdsUp && parts > SLOWER * fair && now - loweredAt >= MEASURED_MICROS) {
+    int others = medianPercent(workers);
+    // A load tells of the present share only once all of it was measured since the last change.
+    boolean holdsUp =
+        parts > 0 && own.isSaturated() && others <= ROOM_PERCENT && now - loweredAt >= Load.WINDOW_MICROS;
+    keptUpAt = holdsUp ? keptUpAt : now;
+    if (holdsUp && isLate && (others <= LIGHT_PERCENT || now - keptUpAt >= SLOW_MICROS)) {
       vainTries = now - raisedAt > TRIED_MICROS ? 0 : vainTries + (raisedAt > loweredAt ? 1 : 0);
       loweredAt = now;
-      change(Math.max((int) fair, parts * LOWERED_PERCENT / own.need()), nextSlice, now);
+      change(parts * LOWERED_PERCENT / own.need(), nextSlice, now);
       return;
     }
-    int fitting = fitting(own, fair);
+    int fitting = fitting(own, Math.max(RAISED_PERCENT, others - BELOW_OTHERS_PERCENT));
     if (fitting <= parts) {
       noteNoRoom(now);
       return;
@@ -99,21 +108,12 @@ public final class OwnShare {
     }
   }
 
-  /** Its speed in its busier half, as a multiple of the others'. Alone, it has all the work. */
-  private static double speed(Load own, List<MonitorState> others) {
-    long cost = own.cost(own.isByLinking());
-    boolean isAlone = others.stream().allMatch(it -> it.share().parts() == 0);
-    return isAlone || cost == 0 ? 1 : (double) median(others, it -> it.cost(own.isByLinking())) / cost;
-  }
-
-  /** The parts that its load or its speed suggests. With none, it has to try some. */
-  private int fitting(Load own, double fair) {
+  /** The parts that would keep it so busy. With none, it has to try some. */
+  private int fitting(Load own, int percent) {
     if (share.parts() == 0) {
-      return own.percent() < RAISED_PERCENT ? JOINING_PARTS : 0;
+      return own.percent() < percent ? JOINING_PARTS : 0;
     }
-    int carried = share.parts() * RAISED_PERCENT / Math.max(1, own.percent());
-    // Speeds are rough, so one that is nearly the others' counts as theirs.
-    return Math.min(Share.PARTS, Math.max(carried, fair * SLOWER >= Share.PARTS ? Share.PARTS : (int) fair));
+    return Math.min(Share.PARTS, share.parts() * percent / Math.max(1, own.percent()));
   }
 
   private void change(int parts, long nextSlice, long now) {
@@ -127,15 +127,14 @@ public final class OwnShare {
     roomFor = Share.PARTS;
   }
 
-  /** Of those that have any work. */
-  private static long median(List<MonitorState> workers, ToLongFunction<Load> figure) {
-    long[] all =
+  /** Of those that have any share. With none, nobody has room. */
+  private static int medianPercent(List<MonitorState> workers) {
+    int[] all =
         workers.stream()
             .filter(it -> it.share().parts() > 0)
-            .map(MonitorState::load)
-            .mapToLong(figure)
+            .mapToInt(it -> it.load().percent())
             .sorted()
             .toArray();
-    return all.length == 0 ? 0 : all[all.length / 2];
+    return all.length == 0 ? 100 : all[all.length / 2];
   }
 }

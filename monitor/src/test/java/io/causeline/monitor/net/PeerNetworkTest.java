@@ -110,6 +110,27 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aPeerWhosePortRefusesIsToldOfAndOneThatIsOnlySilentIsNot() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String stopped;
+      try (ServerSocket closed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        stopped = "127.0.0.1:" + (closed.getLocalPort() - 1);
+      }
+      List<String> peers = List.of("127.0.0.1:" + (silent.getLocalPort() - 1), stopped);
+      PeerNetwork network = network(SENDER, null);
+      List<String> refused = new ArrayList<>();
+      await()
+          .atMost(EVENTUALLY)
+          .until(
+              () -> {
+                network.follow(peers, peer -> false, refused::add);
+                return refused.size() >= 3;
+              });
+      assertThat(refused).containsOnly(stopped);
+    }
+  }
+
+  @Test
   void aGreetingOfAnotherProtocolIsRefusedByName() {
     byte[] first =
         new ByteWriter().int64(0x43534c4e50454552L).varint(5).text("0.5.0").text("m").toArray();

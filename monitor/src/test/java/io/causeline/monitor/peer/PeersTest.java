@@ -65,6 +65,17 @@ class PeersTest {
     assertThat(times.sentSince(monotonic)).isLessThanOrEqualTo(96_000);
   }
 
+  @Test
+  void aPeerThatRefusesAConnectionIsDownAtOnceAndUntilItEchoesAgain() {
+    hear("b", NOON);
+    peers.refused("b");
+    assertThat(peers.live("b")).isNull();
+    assertThat(peers.hasStopped("b")).isTrue();
+
+    hear("b", NOON);
+    assertThat(peers.live("b")).isNotNull();
+  }
+
   private void hear(String name, long wallClock) {
     var times = new Heartbeat.Times(0, monotonic, 0, 0, 0, wallClock);
     peers.heard(

@@ -21,10 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AssignmentTest {
-  private static final MonitorState STORING =
-      new MonitorState(
-          true, true, false, true, Load.NONE, Share.FULL, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
-
   @Test
   void anyTwoOfFiveLeaveTheirPartitionsAndSlicesEvenlyToTheRest() {
     List<String> members = members(5);
@@ -82,13 +78,65 @@ class AssignmentTest {
     }
   }
 
+  @Test
+  void whatTwoMonitorsPassOnFallsEvenlyOnTheRestAndMovesNoPiece() {
+    List<String> members = members(5);
+    Assignment even = healthy(5);
+    Share half = Share.FULL.then(1_000, Share.PARTS / 2);
+    Assignment uneven = withShares(Map.of(members.get(1), half, members.get(2), half));
+
+    Map<String, Integer> partitions = new HashMap<>();
+    Map<String, Integer> slices = new HashMap<>();
+    IntStream.range(0, 60).forEach(at -> partitions.merge(uneven.ofPartition(at), 1, Integer::sum));
+    for (long slice = 0; slice < 1_600; slice++) {
+      assertThat(uneven.holders(slice).subList(0, 3))
+          .hasSameElementsAs(even.holders(slice).subList(0, 3));
+      if (slice < 1_000) {
+        assertThat(uneven.ofSlice(slice)).isEqualTo(even.ofSlice(slice));
+      } else {
+        slices.merge(uneven.ofSlice(slice), 1, Integer::sum);
+      }
+    }
+    for (int at = 0; at < 5; at++) {
+      boolean isSlow = at == 1 || at == 2;
+      assertThat(partitions.get(members.get(at))).isBetween(isSlow ? 6 : 14, isSlow ? 8 : 17);
+      assertThat(slices.get(members.get(at))).isBetween(isSlow ? 60 : 145, isSlow ? 75 : 165);
+    }
+  }
+
+  @Test
+  void aMonitorWithNoShareGetsNothingUnlessNoneHasAny() {
+    List<String> members = members(5);
+    Map<String, Share> shares = new HashMap<>(Map.of(members.get(0), Share.FULL.then(99, 0)));
+    Assignment without = withShares(shares);
+    assertThat(without.isLive(members.get(0))).isFalse();
+    assertThat(loads(at -> Stream.of(without.ofPartition(at)))).containsOnly(15L);
+    assertThat(loads(at -> Stream.of(without.ofSlice(at)))).containsOnly(15L);
+
+    members.forEach(name -> shares.put(name, Share.of(0)));
+    Assignment withNone = withShares(shares);
+    assertThat(loads(at -> Stream.of(withNone.ofPartition(at)))).containsOnly(12L);
+    assertThat(loads(at -> Stream.of(withNone.ofSlice(at)))).containsOnly(12L);
+  }
+
+  private static Assignment withShares(Map<String, Share> shares) {
+    Map<String, MonitorState> standings = new HashMap<>();
+    members(5).forEach(name -> standings.put(name, storing(shares.getOrDefault(name, Share.FULL))));
+    return healthy(5).next(members(5), members(5), standings);
+  }
+
+  private static MonitorState storing(Share share) {
+    return new MonitorState(
+        true, true, false, true, Load.NONE, share, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
+  }
+
   private static Assignment healthy(int size) {
     return assign(members(size), members(size), members(size));
   }
 
   private static Assignment assign(List<String> members, List<String> workers, List<String> live) {
     Map<String, MonitorState> standings = new HashMap<>();
-    live.forEach(name -> standings.put(name, STORING));
+    live.forEach(name -> standings.put(name, storing(Share.FULL)));
     return Assignment.initial(live.get(0), members).next(members, workers, standings);
   }
 

@@ -318,6 +318,10 @@ final class SimLedger implements AutoCloseable {
       return write(time -> store.advanceCursor(consumer, sequence, time));
     }
 
+    /** Elections here take their time. */
+    @Override
+    public void missLeader(String name) {}
+
     @Override
     public void resign() {
       if (monitor.equals(leader)) {
