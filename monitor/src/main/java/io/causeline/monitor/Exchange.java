@@ -31,9 +31,11 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The regular work of the thread on which messages arrive: heartbeats, the time, acknowledgements
@@ -174,12 +176,12 @@ public final class Exchange {
     // After a pause every peer looks dead, until its heartbeats have been read.
     if (!peers.justPaused()) {
       unreachableMembers.follow(peers.members(), live, oneMayLeave(live), machine.monotonic());
-      boolean isElecting = awaitsNewLeader(view, live);
-      if (isElecting && view.health().leader() != null) {
-        around.ledger().missLeader(view.health().leader());
-      }
-      stages.reassign(view, live, unreachableMembers.givenUp(), isElecting);
+      stages.reassign(view, live, unreachableMembers.givenUp(), awaitsNewLeader(view, live));
       wholeCopies.follow(view, live, unreachableMembers, machine.monotonic());
+    }
+    String leader = view.health().leader();
+    if (leader != null && !live.containsKey(leader) && isSurelyDown(leader)) {
+      around.ledger().missLeader(leader);
     }
     stages.relay.tick();
     // A monitor that has lost its disk learns from the others where the agents should go on.
@@ -217,8 +219,13 @@ public final class Exchange {
     String leader = view.health().leader();
     return (leader == null || !live.containsKey(leader))
         && standing.judging().held() != 0
-        && (!isStarved() || view.workers().stream().allMatch(it -> live.containsKey(it) || peers.hasStopped(it)))
+        && view.workers().stream().allMatch(it -> live.containsKey(it) || isSurelyDown(it))
         && around.isLatest(view);
+  }
+
+  /** Of a monitor that is not heard. A pause or a want of processor time here would explain that. */
+  private boolean isSurelyDown(String monitor) {
+    return peers.hasStopped(monitor) || (!peers.justPaused() && !isStarved());
   }
 
   private boolean isStarved() {
@@ -279,14 +286,18 @@ public final class Exchange {
     if (!view.workers().contains(peers.self())) {
       share.standBy(others, Surroundings.isIdle(view), machine.monotonic());
     } else if (!peers.justPaused()) {
+      LongSummaryStatistics frontiers =
+          Stream.concat(Stream.of(stages.keys.judging()), others.stream().map(MonitorState::judging))
+              .mapToLong(MonitorState.Judging::frontier)
+              .filter(time -> time > 0)
+              .summaryStatistics();
       long now = view.rosterTime();
-      MonitorState.Judging own = stages.keys.judging();
       boolean isLate =
-          stages.marks.allSentThrough(view, now) - view.overallCheckedThrough() > Timing.RETRY;
-      long furthest =
-          others.stream().mapToLong(it -> it.judging().frontier()).reduce(own.frontier(), Math::max);
+          frontiers.getMin() < stages.marks.allSentThrough(view, now) - Timing.WELL_IN_TIME;
       long nextSlice =
-          Math.min(Slices.of(furthest) + stages.slicesAhead, Slices.of(now + Timing.RETRY / 2));
+          Math.min(
+              Slices.of(Math.max(0, frontiers.getMax())) + stages.slicesAhead,
+              Slices.of(now + Timing.RETRY / 2));
       share.follow(load, others, isLate, nextSlice, machine.monotonic());
     }
   }

@@ -38,7 +38,8 @@ final class RaftSettings {
     Rpc.setFirstElectionTimeoutMin(p, millis(300));
     Rpc.setFirstElectionTimeoutMax(p, millis(900));
     Rpc.setSlownessTimeout(p, millis(2000));
-    Log.Appender.setRetryPolicy(p, "20ms,10, 200ms," + Integer.MAX_VALUE);
+    // Each try of a dead follower makes a new channel, just when the others have no time to spare.
+    Log.Appender.setRetryPolicy(p, "20ms,2, 200ms,4, 700ms," + Integer.MAX_VALUE);
     // By default a leader that lost its majority sits out the next 10 s of elections, a pause of
     // a minute closes the server, and no change may add as many voters as it keeps.
     // The first is also the pause of its JVM after which a leader resigns. By then the others have

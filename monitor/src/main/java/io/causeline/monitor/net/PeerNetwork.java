@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,9 @@ public final class PeerNetwork {
   /** After a partition, a new connection is quicker than waiting for TCP to try again. */
   private static final long UNANSWERED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A peer that has stopped is tried this rarely, and at once when it has connected to this one. */
+  private static final long REFUSED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Takes the other monitors' frames. A {@link WireException} closes the frame's connection. */
   public interface Receiver {
     /** Called on the exchange thread. */
@@ -55,6 +59,7 @@ public final class PeerNetwork {
   private final Counters counters;
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, String> releases = new ConcurrentHashMap<>();
+  private final Set<String> greeted = ConcurrentHashMap.newKeySet();
   private final AtomicLong allBacklogBytes = new AtomicLong();
   private volatile List<String> members = List.of();
 
@@ -113,10 +118,14 @@ public final class PeerNetwork {
           if (isLive.test(peer)) {
             link.answeredAtNanos = now;
           }
-          if (link.wasRefused()) {
+          if (link.wasRefused() && link.isClosed()) {
             refused.accept(peer);
           }
-          if (link.isClosed()
+          boolean rests =
+              link.wasRefused()
+                  && now - link.answeredAtNanos < REFUSED_NANOS
+                  && !greeted.remove(peer);
+          if ((link.isClosed() && !rests)
               || now - link.answeredAtNanos > UNANSWERED_NANOS
               || !names.contains(peer)) {
             links.remove(peer);
@@ -166,6 +175,7 @@ public final class PeerNetwork {
     }
     String sender = in.text();
     releases.put(sender, release);
+    greeted.add(sender);
     return sender;
   }
 

@@ -1,17 +1,22 @@
 package io.causeline.monitor.placement;
 
 import io.causeline.engine.host.Timing;
-import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Load;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Share;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sets this monitor's share of the checking by its measured speed. Every verdict waits for every
- * worker, so one that cannot keep up, while the others can, takes less at once. It takes more again
+ * worker, so one that cannot keep up, while the others have room, takes less. It takes more again
  * when it has had room for a while. See journal/decisions/shares-by-speed.md.
+ *
+ * <p>Under load, a restore, a collection or a compilation saturates a sound monitor for a moment,
+ * and moving a partition costs as much as judging it for seconds. So no single reading moves any.
  */
 public final class OwnShare {
   private static final Logger LOG = LoggerFactory.getLogger(OwnShare.class);
@@ -19,28 +24,27 @@ public final class OwnShare {
   /** A monitor that joins busy ones may be cold, and then its work costs several times as much. */
   private static final int JOINING_PARTS = Share.PARTS / 3;
 
-  /** Others that are no busier than this could do all its work with ease, cold or not. */
+  /** Others that are no busier than this could do all its work with ease. */
   private static final int LIGHT_PERCENT = 15;
 
-  /** Others that are busier than this have no room for its work. */
-  private static final int ROOM_PERCENT = 65;
+  /** Monitors of one speed differ by this much. */
+  private static final int NOISE_PERCENT = 20;
 
-  /** A lowered share is meant to keep it this busy. */
+  /** It is slow once it has worked so much longer than the others, beyond the noise. */
+  private static final long EXCESS_MICROS_MAX = Timing.RETRY * 6 / 10;
+
+  /** A lowered share is meant to keep it this busy, and a raised one less. */
   private static final int LOWERED_PERCENT = 80;
 
-  /** A raised one is meant to keep it this busy, or this far below the others. */
   private static final int RAISED_PERCENT = 60;
 
-  private static final int BELOW_OTHERS_PERCENT = 15;
+  /** How far back readings count, for a share that is lowered and for one that is raised. */
+  private static final long LOWERED_OVER_MICROS = Timing.RETRY;
 
-  /**
-   * Under load, a restore, a collection or a compilation saturates a sound monitor for a moment,
-   * and moving a partition costs as much as judging it for seconds.
-   */
-  private static final long SLOW_MICROS = Timing.RETRY * 3 / 2;
+  private static final long RAISED_OVER_MICROS = 6 * Timing.RETRY;
 
-  /** It takes more after this long with room. After a few vain tries that doubles each time. */
-  private static final long ROOM_MICROS = 2 * Timing.RETRY;
+  /** A share is kept this long before it is raised. After a few vain tries that doubles. */
+  private static final long KEPT_MICROS = 3 * Timing.RETRY;
 
   private static final int QUICK_TRIES = 3;
   private static final int DOUBLINGS_MAX = 8;
@@ -50,16 +54,16 @@ public final class OwnShare {
 
   private static final long NEVER = Long.MIN_VALUE / 2;
 
+  private record Reading(long at, Load own, int othersPercent) {}
+
+  /** Those that tell of the present share. */
+  private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+
   private Share share = Share.FULL;
-  private long keptUpAt;
+  private long excessMicros;
   private long loweredAt = NEVER;
   private long raisedAt = NEVER;
   private int vainTries;
-
-  /** Since when it could have taken more, and how much at the least. */
-  private long roomSince;
-
-  private int roomFor;
 
   public Share get() {
     return share;
@@ -67,9 +71,10 @@ public final class OwnShare {
 
   /** Call it while this monitor is no worker. */
   public void standBy(List<MonitorState> workers, boolean isIdle, long now) {
-    share = Share.of(!isIdle && !workers.isEmpty() && medianPercent(workers) > LIGHT_PERCENT ? JOINING_PARTS : Share.PARTS);
-    keptUpAt = now;
-    noteNoRoom(now);
+    boolean areBusy = !isIdle && !workers.isEmpty() && medianPercent(workers) > LIGHT_PERCENT;
+    share = Share.of(areBusy ? JOINING_PARTS : Share.PARTS);
+    raisedAt = now;
+    forgetReadings();
   }
 
   /**
@@ -82,49 +87,68 @@ public final class OwnShare {
    */
   public void follow(
       Load own, List<MonitorState> workers, boolean isLate, long nextSlice, long now) {
-    int parts = share.parts();
+    if (now - loweredAt < Load.WINDOW_MICROS) {
+      return;
+    }
     int others = medianPercent(workers);
-    // A load tells of the present share only once all of it was measured since the last change.
-    boolean holdsUp =
-        parts > 0 && own.isSaturated() && others <= ROOM_PERCENT && now - loweredAt >= Load.WINDOW_MICROS;
-    keptUpAt = holdsUp ? keptUpAt : now;
-    if (holdsUp && isLate && (others <= LIGHT_PERCENT || now - keptUpAt >= SLOW_MICROS)) {
+    long passed = readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
+    long excess = passed * (own.percent() - others - NOISE_PERCENT) / 100;
+    excessMicros = Math.max(0, Math.min(EXCESS_MICROS_MAX, excessMicros + excess));
+    readings.add(new Reading(now, own, others));
+    readings.removeIf(it -> now - it.at > RAISED_OVER_MICROS);
+    if (excessMicros == EXCESS_MICROS_MAX && isLate) {
+      // Beside idle monitors, taking too little costs nothing.
+      long since = others <= LIGHT_PERCENT ? now : now - LOWERED_OVER_MICROS;
+      lower(mean(since, it -> it.own.need()), nextSlice, now);
+    } else if (share.parts() < Share.PARTS && now - Math.max(loweredAt, raisedAt) >= kept(isLate)) {
+      raise(nextSlice, now);
+    }
+  }
+
+  private void lower(int need, long nextSlice, long now) {
+    if (need >= Load.SATURATED_PERCENT && share.parts() > 0) {
       vainTries = now - raisedAt > TRIED_MICROS ? 0 : vainTries + (raisedAt > loweredAt ? 1 : 0);
       loweredAt = now;
-      change(parts * LOWERED_PERCENT / own.need(), nextSlice, now);
-      return;
+      change(share.parts() * LOWERED_PERCENT / need, nextSlice);
     }
-    int fitting = fitting(own, Math.max(RAISED_PERCENT, others - BELOW_OTHERS_PERCENT));
-    if (fitting <= parts) {
-      noteNoRoom(now);
-      return;
-    }
-    roomFor = Math.min(roomFor, fitting);
+  }
+
+  private long kept(boolean isLate) {
     int doublings = Math.max(0, Math.min(DOUBLINGS_MAX, vainTries - QUICK_TRIES + 1));
-    if (now - roomSince >= ROOM_MICROS << doublings) {
+    return Math.max(KEPT_MICROS << doublings, isLate ? RAISED_OVER_MICROS : 0);
+  }
+
+  private void raise(long nextSlice, long now) {
+    int parts = share.parts();
+    int percent = mean(NEVER, it -> it.own.percent());
+    int carried = parts * RAISED_PERCENT / mean(NEVER, it -> it.own.need());
+    int even = parts * mean(NEVER, it -> it.othersPercent) / percent;
+    // With no share there is nothing to measure, so it has to try.
+    int tried = parts == 0 && percent < RAISED_PERCENT ? JOINING_PARTS : 0;
+    int fitting = Math.min(Share.PARTS, Math.max(tried, Math.max(carried, even)));
+    if (fitting > parts) {
       vainTries = now - loweredAt > TRIED_MICROS && parts > 0 ? 0 : vainTries;
       raisedAt = now;
-      change(roomFor, nextSlice, now);
+      change(fitting, nextSlice);
     }
   }
 
-  /** The parts that would keep it so busy. With none, it has to try some. */
-  private int fitting(Load own, int percent) {
-    if (share.parts() == 0) {
-      return own.percent() < percent ? JOINING_PARTS : 0;
-    }
-    return Math.min(Share.PARTS, share.parts() * percent / Math.max(1, own.percent()));
-  }
-
-  private void change(int parts, long nextSlice, long now) {
+  private void change(int parts, long nextSlice) {
     LOG.info("this monitor now takes {}% of an even share", 100 * parts / Share.PARTS);
     share = share.then(nextSlice, parts);
-    noteNoRoom(now);
+    forgetReadings();
   }
 
-  private void noteNoRoom(long now) {
-    roomSince = now;
-    roomFor = Share.PARTS;
+  private void forgetReadings() {
+    readings.clear();
+    excessMicros = 0;
+  }
+
+  /** It is at least 1. */
+  private int mean(long since, ToIntFunction<Reading> figure) {
+    return (int)
+        Math.max(
+            1, readings.stream().filter(it -> it.at >= since).mapToInt(figure).average().orElse(0));
   }
 
   /** Of those that have any share. With none, nobody has room. */
@@ -135,6 +159,6 @@ public final class OwnShare {
             .mapToInt(it -> it.load().percent())
             .sorted()
             .toArray();
-    return all.length == 0 ? 100 : all[all.length / 2];
+    return all.length == 0 ? 100 : all[(all.length - 1) / 2];
   }
 }

@@ -21,15 +21,15 @@ class OwnShareTest {
 
   @Test
   void atHalfSpeedItTakesHalfAndStaysThere() {
-    assertThat(after(2, 2, 70)).isEqualTo(6);
+    assertThat(after(3, 2, 70)).isEqualTo(6);
     isLate = false;
     assertThat(partsInEachSecond(120, 2, 70)).containsOnly(6);
   }
 
   @Test
   void itTakesAllAgainOnceItIsAsFastAsTheOthers() {
-    after(2, 2, 70);
-    assertThat(after(3, 1, 50)).isEqualTo(Share.PARTS);
+    after(3, 2, 70);
+    assertThat(after(10, 1, 50)).isEqualTo(Share.PARTS);
   }
 
   @Test
@@ -42,7 +42,7 @@ class OwnShareTest {
   void aBusyMomentMovesNothing() {
     for (int moment = 0; moment < 10; moment++) {
       assertThat(after(1, 5, 50)).isEqualTo(Share.PARTS);
-      after(1, 1, 50);
+      after(2, 1, 50);
     }
   }
 
@@ -59,7 +59,7 @@ class OwnShareTest {
 
   @Test
   void aHopelessMonitorTriesMoreAndMoreRarely() {
-    assertThat(after(2, 100, 70)).isZero();
+    assertThat(after(3, 100, 70)).isZero();
     List<Long> tries = new ArrayList<>();
     for (int tick = 0; tick < 6_000; tick++) {
       int before = share.get().parts();
@@ -84,7 +84,7 @@ class OwnShareTest {
     assertThat(share.get()).isEqualTo(Share.FULL);
     share.standBy(others, false, now);
     assertThat(after(10, 3, 70)).isEqualTo(4);
-    assertThat(after(3, 1, 50)).isEqualTo(Share.PARTS);
+    assertThat(after(10, 1, 50)).isEqualTo(Share.PARTS);
   }
 
   private List<Integer> partsInEachSecond(int seconds, double slowness, int evenPercent) {
