@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -142,7 +143,7 @@ final class LocalCluster {
     Processes.stop(processes().stream().flatMap(it -> it.outdatedProcess().stream()).toList());
     List<LocalMonitor> down = processes().stream().filter(it -> it.process().isEmpty()).toList();
     down.forEach(LocalMonitor::requireFreePorts);
-    LocalMonitor stopped = firstToStop(down, jvmOptions, monitor -> true);
+    LocalMonitor stopped = firstToStop(down, monitor -> jvmOptions, monitor -> true);
     if (stopped != null) {
       throw Refusal.unavailable(stopped.lastWords());
     }
@@ -154,6 +155,11 @@ final class LocalCluster {
    * chosen may be taken before its monitor listens, and the cluster then starts again on others.
    */
   int startOnAnyPorts(List<String> jvmOptions) throws IOException, InterruptedException {
+    return startOnAnyPorts(monitor -> jvmOptions);
+  }
+
+  int startOnAnyPorts(Function<LocalMonitor, List<String>> jvmOptions)
+      throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
       // Another cluster that has taken the ports would answer too.
       LocalMonitor stopped = firstToStop(processes(), jvmOptions, LocalMonitor::hasListened);
@@ -173,19 +179,19 @@ final class LocalCluster {
 
   /** Starts these monitors. Returns one that has stopped, or null once the cluster is ready. */
   private @Nullable LocalMonitor firstToStop(
-      List<LocalMonitor> down, List<String> jvmOptions, Predicate<LocalMonitor> mayBeAsked)
+      List<LocalMonitor> down, Function<LocalMonitor, List<String>> jvmOptions, Predicate<LocalMonitor> mayBeAsked)
       throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(List.of("--cluster", joined(monitors(), ",")));
     if (layout.tls()) {
       arguments.add("--credentials=" + credentials(Access.MONITOR));
     }
-    List<String> options = new ArrayList<>(jvmOptions);
-    options.add("-Xmx" + layout.heapMib() + "m");
     if (!hasData()) {
       allowFounding();
     }
     List<Process> started = new ArrayList<>();
     for (LocalMonitor monitor : down) {
+      List<String> options = new ArrayList<>(jvmOptions.apply(monitor));
+      options.add("-Xmx" + layout.heapMib() + "m");
       started.add(monitor.start(options, arguments, joined(layout.webhooks(), " ")));
     }
     ApiClient client = client();
@@ -255,6 +261,10 @@ final class LocalCluster {
   /** Null with TLS, where the agents' credentials hold it. */
   @Nullable Path hashKey() {
     return layout.tls() ? null : dir.resolve(Credentials.HASH_KEY_FILE);
+  }
+
+  LocalMonitor monitor(int index) {
+    return processes().get(index);
   }
 
   private List<LocalMonitor> processes() {

@@ -89,6 +89,9 @@ record LocalMonitor(Path dir, MonitorAddress address) {
     List<String> options =
         new ArrayList<>(List.of(MARK + dir, THIS_RELEASE, "@" + Home.file("monitor.options")));
     options.add("-XX:CompilerDirectivesFile=" + Home.file("monitor.directives"));
+    if (Files.exists(Home.file(WarmUpCommand.OPTIONS_FILE))) {
+      options.add("@" + Home.file(WarmUpCommand.OPTIONS_FILE));
+    }
     options.addAll(jvmOptions);
     List<String> command = new ArrayList<>(List.of("nohup"));
     command.addAll(Home.causeline(options, arguments));

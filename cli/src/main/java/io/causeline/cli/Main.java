@@ -55,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       SimCommand.class,
       TapeCommand.class,
       BenchCommand.class,
+      WarmUpCommand.class,
       VerifyCommand.class,
       ReplayCommand.class,
       WatchCommand.class,

@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated JVM. It runs its actors' steps, and tells both its recorder and the truth. */
@@ -80,11 +79,6 @@ final class Node {
     this.truth = truth;
     this.network = network;
     this.figures = figures;
-    // A real JVM has its classes and entity types before the first of their rare messages.
-    Stream.concat(
-            Stream.of(Kind.values()).map(Kind::title),
-            Stream.of(Message.class.getDeclaredClasses()).map(Class::getSimpleName))
-        .forEach(recorder::hasEntityType);
   }
 
   /** What the monitors and the ground truth call it. */

@@ -33,7 +33,7 @@ public final class OwnShare {
   /** It is slow once it has worked so much longer than the others, beyond the noise. */
   private static final long EXCESS_MICROS_MAX = Timing.RETRY * 6 / 10;
 
-  /** A lowered share is meant to keep it this busy, and a raised one less. */
+  /** A lowered share is meant to keep it at most this busy, and a raised one less. */
   private static final int LOWERED_PERCENT = 80;
 
   private static final int RAISED_PERCENT = 60;
@@ -99,17 +99,21 @@ public final class OwnShare {
     if (excessMicros == EXCESS_MICROS_MAX && isLate) {
       // Beside idle monitors, taking too little costs nothing.
       long since = others <= LIGHT_PERCENT ? now : now - LOWERED_OVER_MICROS;
-      lower(mean(since, it -> it.own.need()), nextSlice, now);
+      lower(since, nextSlice, now);
     } else if (share.parts() < Share.PARTS && now - Math.max(loweredAt, raisedAt) >= kept(isLate)) {
       raise(nextSlice, now);
     }
   }
 
-  private void lower(int need, long nextSlice, long now) {
+  private void lower(long since, long nextSlice, long now) {
+    int need = mean(since, it -> it.own.need());
     if (need >= Load.SATURATED_PERCENT && share.parts() > 0) {
       vainTries = now - raisedAt > TRIED_MICROS ? 0 : vainTries + (raisedAt > loweredAt ? 1 : 0);
       loweredAt = now;
-      change(share.parts() * LOWERED_PERCENT / need, nextSlice);
+      int carried = share.parts() * LOWERED_PERCENT / need;
+      int others = mean(since, it -> it.othersPercent) + NOISE_PERCENT;
+      int even = share.parts() * others / mean(since, it -> it.own.percent());
+      change(Math.min(carried, even), nextSlice);
     }
   }
 

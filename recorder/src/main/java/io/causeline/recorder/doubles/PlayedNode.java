@@ -12,6 +12,8 @@ import io.causeline.recorder.shipper.link.Dialer;
 import io.causeline.recorder.shipper.link.Uplink;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
@@ -159,6 +161,11 @@ public final class PlayedNode {
         long watermark = Slices.lastMicro(idleSlice);
         if (watermark >= now) {
           return (watermark + 1 - now) * 1000;
+        }
+        if (watermark + 1 == start) {
+          // The node said these before its tape began, and repeats them only seconds later.
+          List<Long> names = track.plan().allNamesNeeded().stream().map(Keys::code).toList();
+          idle.notice(new Notice.FoundNames(names));
         }
         spoolEmpty(watermark, false, time);
       }

@@ -1,0 +1,35 @@
+# Shares by measured speed
+
+## The problem
+
+Every verdict waits for every worker. In 0.7.0 all had equal shares, and the leader took out one that was much slower. With two of five at half speed and a load of 0.7, 33% of the violations were reported in time:
+lag grew while the fast ones had time to spare, and taking one slow monitor out gave the other more to do. Three classes decided that, by five kinds of strain and about twenty thresholds.
+
+## The design
+
+Each monitor sets its own share, in twelfths, and says it in its heartbeats. Every slice and partition has a fixed order of the monitors, and a fixed ticket for each of them. It falls to the first whose share exceeds its ticket.
+
+| Choice | Why | Rejected |
+|---|---|---|
+| The share is in heartbeats | It needs no leader and no write, so it works while the ledger is slow. Monitors may disagree for a moment, as they always could | A table in the ledger |
+| A slice stays among its three holders | No piece moves, and a share can change at any time | Weighted holders |
+| A new share holds for slices from the first that nobody has asked for | What is linked stays where it is, and so do the questions about it. Heartbeats carry the last eight changes | At once: the slow monitor would go on linking what had been asked of it, for nothing |
+| One share for both halves | A slow machine is slow at both | Two shares. Linking is only a fifth of a small monitor's time, so passing on slices alone is not enough |
+| It is lowered on evidence that adds up: 0.6 s more work than the others' median, beyond 20% of noise | See below | |
+
+`SlowWorkers`, `LagTrend` and the strains are gone. The leader takes out only monitors that are dead, cut off or unable.
+
+## Three controllers that failed
+
+| Controller | What happened |
+|---|---|
+| Lower it when this monitor is saturated and needs 1.4 times the others' time, over 2 s | In the simulation's even backlog, two seconds hold four slices of random size. Equal monitors chased that noise down to shares of 3 and 5, and the backlog never drained |
+| Compare costs: the time for a record linked, and for a second of a partition judged | It passed the simulation. On real processes, after two deaths, the three survivors held 46, 4 and 4 partitions, then 0, 7 and 10, with 32 changes in 40 s. A restore or a relinked slice is time with no counted work, so each move made the next monitor look slow |
+| Lower it only after 1.5 s at over 90%, beside others under 65% | Nothing moved in an overload, which is right. But a monitor at half speed also waits for the others now and then, so it took 13 s and 28 s to be found, and the gap opened |
+
+I had thought of a move as cheap. In one profile, restoring the 24 partitions of two dead monitors cost as much as judging them for several seconds. So the rule that mattered is that nothing moves unless the others have room.
+
+## A race that it uncovered
+
+In a cluster's first second a partition has no checkpoint yet. If it moved then, and its old owner's last heartbeat only said that it awaited it, the new owner began empty and called the counts inexact. It now waits for a monitor that awaits the partition too.
+Seeds 40 and 52 of the simulation showed it, once an extra waking had changed their dice.

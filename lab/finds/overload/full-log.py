@@ -1,0 +1,51 @@
+"""full-log: a burst outlasts the monitors' logs, which must drop their oldest time under a gap, and go on checking.
+
+It needs 5 cores and about four minutes. Five monitors share two of them. CONTROL=1 leaves the burst out.
+"""
+
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from harness.script import CONTROL, give_up, say
+from harness.setups.overload import LoadedCluster, rules
+
+LOG_MEGABYTES, SEGMENT_MEGABYTES = 32, 8
+BURST = "" if CONTROL else " --burst 30 --burst-start 10 --burst-seconds 45"
+
+with LoadedCluster(2, options=["--log-size", f"{LOG_MEGABYTES}m"]) as c:
+    c.up()
+    sim = c.sim(
+        "--rate 8000 --actors 100000 --ramp 10 --seconds 100" + BURST, rules("reference"), heap="2g"
+    )
+    most: dict[str, int] = {"logBytes": 0, "skipsTotal": 0, "internalErrorsTotal": 0}
+
+    def has_ended() -> bool:
+        for monitor in c.status.get("monitors", ()):
+            for name in most:
+                most[name] = max(most[name], monitor["figures"].get(name, 0))
+        return sim.poll() is not None
+
+    c.follow(has_ended)
+    ended = time.time()
+    c.follow(lambda: c.through_at(time.time()) > ended, limit=60)
+    c.reasons()
+    verdict = c.verify()
+    counts = {
+        it: verdict.get(it) for it in ("violations", "reported", "false", "missed", "late", "error")
+    }
+    say(most, counts)
+    causes = {gap["cause"] for gap in c.gaps.values()}
+    if not CONTROL and not most["skipsTotal"] and not c.exited():
+        give_up("the burst did not outlast the logs")
+    problems = {
+        "a monitor has exited": c.exited(),
+        "a monitor had an internal error": most["internalErrorsTotal"],
+        "a log outgrew its size": most["logBytes"] > (LOG_MEGABYTES + SEGMENT_MEGABYTES) << 20,
+        "skipped time has no gap": most["skipsTotal"] and "skipped" not in causes,
+        "a gap is still open": any(not gap.get("to") for gap in c.gaps.values()),
+        "an answer is wrong or late": any(counts[it] != 0 for it in ("false", "missed", "late")),
+    }
+    found = [what for what, holds in problems.items() if holds]
+    print("Problems:", ", ".join(found) or "none")
+sys.exit(1 if found else 0)
