@@ -38,36 +38,11 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** What a slice says of falling clocks. Its one owner links only when the test lets it. */
-class ClockFallsTest implements PieceSource, Post, Owners {
-  private static final long FIRST = 10_000;
-  private static final long START = Slices.firstMicro(FIRST);
-
-  private final PieceIndex index = new PieceIndex();
-  private final EngineConfig config = new EngineConfig(64 << 20);
+/** What a slice says of falling clocks. */
+class ClockFallsTest extends OneSliceOwner {
   private final Map<Long, Long> noFallWithin = new HashMap<>();
-  private final List<Runnable> linking = new ArrayList<>();
-  private long now = START;
-  private int errorOfFirstSlice;
-  private final MemoryNode node;
-  private final SliceOwner owner;
 
-  private record Held(BatchHeader header, byte[] bytes) implements Piece {}
-
-  ClockFallsTest() throws RuleException {
-    String rule = "rule r { when any sends A must be caused by any sends B }";
-    CapturePlan plan = RuleCompiler.compile("test.rules", rule).capturePlan(1);
-    node = new MemoryNode(1, plan, 1 << 12, () -> now * 1_000, this::arrives);
-    config.threads = 2;
-    config.recordsWorthAThread = 0;
-    config.executor = linking::add;
-    owner =
-        new SliceOwner(
-            config,
-            this,
-            new OldSlices(config, index(), MemoryFiles::new, this, () -> {}, problem -> {}),
-            this);
-  }
+  ClockFallsTest() throws RuleException {}
 
   @Test
   void anExitInAPieceWithNoRecordsMayHideAFall() {
@@ -135,54 +110,6 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     node.flush();
   }
 
-  private void startAt(long time, int id) {
-    now = time;
-    node.setClock();
-    node.recorder().start(new Context(), new ActorState("Dock", "" + id, null, () -> ""), 0, 0);
-  }
-
-  private void arrives(byte[] sent) {
-    boolean errs = errorOfFirstSlice > 0 && BatchHeader.read(sent).slice() == FIRST;
-    byte[] batch = errs ? FinishedBatch.withClockError(sent, errorOfFirstSlice) : sent;
-    index.add(new Held(BatchHeader.read(batch), batch));
-  }
-
-  private void ask(long slice) {
-    Letters letters = new Letters();
-    new Request(Request.Purpose.CHECKING, slice, 0).write(letters.begin("", Messages.Part.REQUEST));
-    letters.send(owner::receive);
-    tick();
-  }
-
-  private void linkAll() {
-    linking.forEach(Runnable::run);
-    linking.clear();
-    for (boolean due = true; due; ) {
-      due = tick();
-    }
-  }
-
-  private boolean tick() {
-    var roster = List.of(new NodeState(1, "east", START, NodeState.Status.LIVE, 0));
-    var rules = new RuleEdition(1, List.of(), List.of());
-    return owner.tick(
-        new Situation(
-            now,
-            now,
-            roster,
-            ForgottenNodes.NONE,
-            List.of(),
-            rules,
-            List.of(),
-            0,
-            OpenSince.UNKNOWN,
-            Reviews.NONE,
-            Map.of(),
-            Set.of(),
-            Map.of(),
-            this));
-  }
-
   @Override
   public void toKeyOwner(String monitor, byte[] message) {
     ByteReader in = new ByteReader(message);
@@ -193,48 +120,4 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     noFallWithin.put(slice, in.signed());
   }
 
-  @Override
-  public void toSliceOwner(String monitor, byte[] message) {
-    owner.receive(monitor, message);
-  }
-
-  @Override
-  public PieceIndex index() {
-    return index;
-  }
-
-  @Override
-  public boolean fetchMissing(long slice, List<NodeState> missing) {
-    return true;
-  }
-
-  @Override
-  public long retentionMicros() {
-    return Long.MAX_VALUE;
-  }
-
-  @Override
-  public String ofSlice(long slice) {
-    return "";
-  }
-
-  @Override
-  public String ofPartition(int partition) {
-    return "";
-  }
-
-  @Override
-  public List<String> backups(long slice) {
-    return List.of();
-  }
-
-  @Override
-  public List<String> live() {
-    return List.of();
-  }
-
-  @Override
-  public boolean isLive(String monitor) {
-    return true;
-  }
 }
