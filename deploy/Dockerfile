@@ -9,6 +9,8 @@ RUN apt-get update \
 # By name, so that credentials which were made in this folder stay out of the image.
 COPY lib /opt/causeline/lib
 COPY causeline causeline-agent.jar LICENSE *.options *.directives /opt/causeline/
+# Monitors start sooner from this cache.
+RUN /opt/causeline/causeline warm-up
 USER 10001:10001
 VOLUME /var/lib/causeline
 EXPOSE 7400-7403
