@@ -91,8 +91,10 @@ public final class OwnShare {
       return;
     }
     int others = medianPercent(workers);
+    // Those that have less work are not faster for being less busy.
+    int compared = Math.max(others, median(workers, it -> percentWith(share.parts(), it)));
     long passed = readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
-    long excess = passed * (own.percent() - others - NOISE_PERCENT) / 100;
+    long excess = passed * (own.percent() - compared - NOISE_PERCENT) / 100;
     excessMicros = Math.max(0, Math.min(EXCESS_MICROS_MAX, excessMicros + excess));
     readings.add(new Reading(now, own, others));
     readings.removeIf(it -> now - it.at > RAISED_OVER_MICROS);
@@ -155,12 +157,20 @@ public final class OwnShare {
             1, readings.stream().filter(it -> it.at >= since).mapToInt(figure).average().orElse(0));
   }
 
-  /** Of those that have any share. With none, nobody has room. */
+  private static int percentWith(int parts, MonitorState other) {
+    return other.load().percent() * parts / other.share().parts();
+  }
+
   private static int medianPercent(List<MonitorState> workers) {
+    return median(workers, it -> it.load().percent());
+  }
+
+  /** Of those that have any share. With none, nobody has room. */
+  private static int median(List<MonitorState> workers, ToIntFunction<MonitorState> percent) {
     int[] all =
         workers.stream()
             .filter(it -> it.share().parts() > 0)
-            .mapToInt(it -> it.load().percent())
+            .mapToInt(percent)
             .sorted()
             .toArray();
     return all.length == 0 ? 100 : all[(all.length - 1) / 2];
