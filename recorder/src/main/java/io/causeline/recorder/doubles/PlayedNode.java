@@ -162,7 +162,7 @@ public final class PlayedNode {
         if (watermark >= now) {
           return (watermark + 1 - now) * 1000;
         }
-        if (watermark + 1 == start) {
+        if (watermark + 1 == start && !track.plan().allNamesNeeded().isEmpty()) {
           // The node said these before its tape began, and repeats them only seconds later.
           List<Long> names = track.plan().allNamesNeeded().stream().map(Keys::code).toList();
           idle.notice(new Notice.FoundNames(names));
