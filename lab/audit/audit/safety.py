@@ -100,6 +100,12 @@ def one_feed(history: History) -> Iterator[str]:
     for call in history.answered("feed", *SWEEPS):
         last = call.get("after", 0)
         for position, version in call["changes"]:
+            # The overdue gap may come out of turn, with the position that the reader gave.
+            if (
+                position == last
+                and history.versions[version].get("gap", {}).get("cause") == "behind"
+            ):
+                continue
             if position <= last:
                 yield f"{where(call)} gave position {position} after {last}"
             if at.setdefault(position, version) != version:

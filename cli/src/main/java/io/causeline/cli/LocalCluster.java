@@ -179,7 +179,9 @@ final class LocalCluster {
 
   /** Starts these monitors. Returns one that has stopped, or null once the cluster is ready. */
   private @Nullable LocalMonitor firstToStop(
-      List<LocalMonitor> down, Function<LocalMonitor, List<String>> jvmOptions, Predicate<LocalMonitor> mayBeAsked)
+      List<LocalMonitor> down,
+      Function<LocalMonitor, List<String>> jvmOptions,
+      Predicate<LocalMonitor> mayBeAsked)
       throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(List.of("--cluster", joined(monitors(), ",")));
     if (layout.tls()) {

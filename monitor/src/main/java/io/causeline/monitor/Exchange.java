@@ -223,7 +223,9 @@ public final class Exchange {
         && around.isLatest(view);
   }
 
-  /** Of a monitor that is not heard. A pause or a want of processor time here would explain that. */
+  /**
+   * Of a monitor that is not heard. A pause or a want of processor time here would explain that.
+   */
   private boolean isSurelyDown(String monitor) {
     return peers.hasStopped(monitor) || (!peers.justPaused() && !isStarved());
   }
@@ -287,7 +289,8 @@ public final class Exchange {
       share.standBy(others, Surroundings.isIdle(view), machine.monotonic());
     } else if (!peers.justPaused()) {
       LongSummaryStatistics frontiers =
-          Stream.concat(Stream.of(stages.keys.judging()), others.stream().map(MonitorState::judging))
+          Stream.concat(
+                  Stream.of(stages.keys.judging()), others.stream().map(MonitorState::judging))
               .mapToLong(MonitorState.Judging::frontier)
               .filter(time -> time > 0)
               .summaryStatistics();

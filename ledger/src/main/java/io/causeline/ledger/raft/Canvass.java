@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Makes an election quick. Ratis takes up to 2.8 s to miss a leader, and only then connects the
  * followers to each other, which on busy machines takes seconds more. So they ask each other how
  * they stand all along, and when the leader is missed, the best placed one stands at once. A
- * canvass binds no one, and the election itself is Ratis's. See journal/decisions/quick-elections.md.
+ * canvass binds no one, and the election itself is Ratis's. See
+ * journal/decisions/quick-elections.md.
  */
 public final class Canvass {
   private static final long KEPT_OPEN_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -82,7 +83,8 @@ public final class Canvass {
     underWay =
         CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
             .thenApply(
-                all -> asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList())
+                all ->
+                    asked.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList())
             .thenAcceptAsync(
                 others -> {
                   if (shouldStand(own, others, instance.voters().size())) {

@@ -33,8 +33,8 @@ class CanvassTest {
   }
 
   @Test
-  void aLeaderThatIsWronglyMissedStaysAndOneThatHasStoppedIsReplaced(
-      @TempDir Path dir) throws Exception {
+  void aLeaderThatIsWronglyMissedStaysAndOneThatHasStoppedIsReplaced(@TempDir Path dir)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
       int leader = cluster.leader();
       List<Integer> others = IntStream.range(0, 5).filter(it -> it != leader).boxed().toList();

@@ -62,11 +62,7 @@ public final class Staffing {
    * @param now on the monotonic clock
    */
   public void tick(
-      Ledger ledger,
-      Map<String, MonitorState> live,
-      boolean leads,
-      Signs signs,
-      long now) {
+      Ledger ledger, Map<String, MonitorState> live, boolean leads, Signs signs, long now) {
     View view = ledger.view();
     List<String> workers = choose(view.workers(), live, signs, now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
@@ -90,8 +86,7 @@ public final class Staffing {
     return "it and another monitor do not hear each other";
   }
 
-  List<String> choose(
-      List<String> workers, Map<String, MonitorState> live, Signs signs, long now) {
+  List<String> choose(List<String> workers, Map<String, MonitorState> live, Signs signs, long now) {
     Map<String, MonitorState> fit = new TreeMap<>(live);
     fit.values().removeIf(standing -> !standing.able());
     if (2 * fit.values().stream().filter(MonitorState::diskFails).count() < fit.size()) {
@@ -121,8 +116,7 @@ public final class Staffing {
         (name, since) -> {
           // Under overload a monitor that is not heard is most likely starved, and not dead.
           MonitorState standing = live.get(name);
-          boolean alive =
-              standing != null || (overloaded && !signs.hasStopped.test(name));
+          boolean alive = standing != null || (overloaded && !signs.hasStopped.test(name));
           // One that has restarted is cold, and would hold up those that are under way.
           boolean cold =
               standing != null && standing.judging().held() == 0 && underWay && !regrouping;

@@ -38,7 +38,9 @@ public final class PeerNetwork {
   /** After a partition, a new connection is quicker than waiting for TCP to try again. */
   private static final long UNANSWERED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** A peer that has stopped is tried this rarely, and at once when it has connected to this one. */
+  /**
+   * A peer that has stopped is tried this rarely, and at once when it has connected to this one.
+   */
   private static final long REFUSED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Takes the other monitors' frames. A {@link WireException} closes the frame's connection. */

@@ -35,7 +35,15 @@ public record MonitorState(
 
   public static final MonitorState STARTING =
       new MonitorState(
-          false, false, false, false, Load.NONE, Share.FULL, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
+          false,
+          false,
+          false,
+          false,
+          Load.NONE,
+          Share.FULL,
+          List.of(),
+          Judging.NONE,
+          ChainTip.NONE_OF_ANY);
 
   /**
    * How far a monitor has come with its partitions.

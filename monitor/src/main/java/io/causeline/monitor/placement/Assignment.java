@@ -109,7 +109,8 @@ public final class Assignment implements Owners {
     Map<String, Share> nowShares = new HashMap<>(shares);
     all.forEach((name, standing) -> nowShares.put(name, standing.share()));
     nowShares.keySet().retainAll(members);
-    nowSwamped.removeIf(it -> assigned.contains(it) && nowShares.getOrDefault(it, Share.FULL).parts() > 0);
+    nowSwamped.removeIf(
+        it -> assigned.contains(it) && nowShares.getOrDefault(it, Share.FULL).parts() > 0);
     if (sameMembers
         && assigned.equals(workers)
         && nowStoring.equals(storing)
@@ -127,7 +128,8 @@ public final class Assignment implements Owners {
   public Assignment givingUp(Set<String> absent) {
     return absent.equals(givenUp)
         ? this
-        : new Assignment(self, partitions, workers, storing, diskFails, swamped, shares, absent, replaced);
+        : new Assignment(
+            self, partitions, workers, storing, diskFails, swamped, shares, absent, replaced);
   }
 
   /**
@@ -142,7 +144,8 @@ public final class Assignment implements Owners {
     unheard.removeAll(heard);
     return unheard.equals(replaced)
         ? this
-        : new Assignment(self, partitions, workers, storing, diskFails, swamped, shares, givenUp, unheard);
+        : new Assignment(
+            self, partitions, workers, storing, diskFails, swamped, shares, givenUp, unheard);
   }
 
   @Override
@@ -155,7 +158,11 @@ public final class Assignment implements Owners {
     List<String> order = SliceOrder.of(slice, members);
     // It stays among the monitors that hold it, so a new share moves no piece.
     List<String> holding =
-        order.stream().filter(storing::contains).limit(MonitorState.COPIES).filter(this::isLive).toList();
+        order.stream()
+            .filter(storing::contains)
+            .limit(MonitorState.COPIES)
+            .filter(this::isLive)
+            .toList();
     return taker(
             holding,
             it -> share(it).partsAt(slice),
@@ -203,8 +210,8 @@ public final class Assignment implements Owners {
   }
 
   /**
-   * One that is too slow for any share still has its archive, once it has time to answer. A
-   * worker that is not heard is about to start, or to be taken out.
+   * One that is too slow for any share still has its archive, once it has time to answer. A worker
+   * that is not heard is about to start, or to be taken out.
    */
   @Override
   public List<String> live() {

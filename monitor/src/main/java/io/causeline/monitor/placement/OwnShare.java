@@ -93,7 +93,8 @@ public final class OwnShare {
     int others = medianPercent(workers);
     // Those that have less work are not faster for being less busy.
     int compared = Math.max(others, median(workers, it -> percentWith(share.parts(), it)));
-    long passed = readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
+    long passed =
+        readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
     long excess = passed * (own.percent() - compared - NOISE_PERCENT) / 100;
     excessMicros = Math.max(0, Math.min(EXCESS_MICROS_MAX, excessMicros + excess));
     readings.add(new Reading(now, own, others));
@@ -168,11 +169,7 @@ public final class OwnShare {
   /** Of those that have any share. With none, nobody has room. */
   private static int median(List<MonitorState> workers, ToIntFunction<MonitorState> percent) {
     int[] all =
-        workers.stream()
-            .filter(it -> it.share().parts() > 0)
-            .mapToInt(percent)
-            .sorted()
-            .toArray();
+        workers.stream().filter(it -> it.share().parts() > 0).mapToInt(percent).sorted().toArray();
     return all.length == 0 ? 100 : all[(all.length - 1) / 2];
   }
 }

@@ -70,7 +70,16 @@ class StaffingTest {
     for (String name : List.of("a", "b", "c")) {
       live.put(
           name,
-          new MonitorState(true, true, false, true, Load.NONE, Share.FULL, List.of(), judging, ChainTip.NONE_OF_ANY));
+          new MonitorState(
+              true,
+              true,
+              false,
+              true,
+              Load.NONE,
+              Share.FULL,
+              List.of(),
+              judging,
+              ChainTip.NONE_OF_ANY));
     }
 
     assertThat(after(1)).isEqualTo(ALL);

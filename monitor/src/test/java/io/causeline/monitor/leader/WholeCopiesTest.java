@@ -96,7 +96,16 @@ class WholeCopiesTest {
     var judgesAll = new MonitorState.Judging(-1, 0, 0, 0, 0, 0);
     live.put(
         "a",
-        new MonitorState(true, true, true, true, Load.NONE, Share.FULL, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
+        new MonitorState(
+            true,
+            true,
+            true,
+            true,
+            Load.NONE,
+            Share.FULL,
+            List.of(),
+            judgesAll,
+            ChainTip.NONE_OF_ANY));
     stands("b", true, false, ChainTip.NONE_OF_ANY);
     assertThat(after(60)).isEmpty();
 
@@ -117,7 +126,15 @@ class WholeCopiesTest {
     live.put(
         name,
         new MonitorState(
-            true, true, diskFails, hasItsShare, Load.NONE, Share.FULL, List.of(), MonitorState.Judging.NONE, chains));
+            true,
+            true,
+            diskFails,
+            hasItsShare,
+            Load.NONE,
+            Share.FULL,
+            List.of(),
+            MonitorState.Judging.NONE,
+            chains));
   }
 
   private Set<Object> after(int seconds) {

@@ -48,6 +48,14 @@ class CalmTest {
 
   private static MonitorState standing(boolean able, int loadPercent) {
     return new MonitorState(
-        true, able, false, true, Load.of(loadPercent), Share.FULL, List.of(), MonitorState.Judging.NONE, List.of());
+        true,
+        able,
+        false,
+        true,
+        Load.of(loadPercent),
+        Share.FULL,
+        List.of(),
+        MonitorState.Judging.NONE,
+        List.of());
   }
 }

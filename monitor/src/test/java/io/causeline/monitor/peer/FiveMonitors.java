@@ -16,7 +16,15 @@ public final class FiveMonitors implements PeerLinks {
 
   private static final MonitorState STORING =
       new MonitorState(
-          true, true, false, true, Load.NONE, Share.FULL, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
+          true,
+          true,
+          false,
+          true,
+          Load.NONE,
+          Share.FULL,
+          List.of(),
+          MonitorState.Judging.NONE,
+          ChainTip.NONE_OF_ANY);
 
   public final List<Sent> sent = new ArrayList<>();
   public final Set<String> backedUp = new HashSet<>();

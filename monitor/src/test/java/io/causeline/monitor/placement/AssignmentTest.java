@@ -127,7 +127,15 @@ class AssignmentTest {
 
   private static MonitorState storing(Share share) {
     return new MonitorState(
-        true, true, false, true, Load.NONE, share, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
+        true,
+        true,
+        false,
+        true,
+        Load.NONE,
+        share,
+        List.of(),
+        MonitorState.Judging.NONE,
+        ChainTip.NONE_OF_ANY);
   }
 
   private static Assignment healthy(int size) {

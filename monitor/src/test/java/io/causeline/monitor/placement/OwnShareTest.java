@@ -69,7 +69,8 @@ class OwnShareTest {
       }
     }
     assertThat(tries).hasSizeBetween(5, 12);
-    assertThat(tries.get(tries.size() - 1) - tries.get(tries.size() - 2)).isGreaterThan(100_000_000);
+    assertThat(tries.get(tries.size() - 1) - tries.get(tries.size() - 2))
+        .isGreaterThan(100_000_000);
   }
 
   @Test
@@ -117,6 +118,14 @@ class OwnShareTest {
   private static MonitorState standing(int percent, Share share) {
     var load = Load.of(percent);
     return new MonitorState(
-        true, true, false, true, load, share, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
+        true,
+        true,
+        false,
+        true,
+        load,
+        share,
+        List.of(),
+        MonitorState.Judging.NONE,
+        ChainTip.NONE_OF_ANY);
   }
 }

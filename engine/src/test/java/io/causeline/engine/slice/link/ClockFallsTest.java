@@ -2,40 +2,13 @@ package io.causeline.engine.slice.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.archive.MemoryFiles;
-import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.host.Owners;
-import io.causeline.engine.host.Post;
-import io.causeline.engine.host.RuleEdition;
-import io.causeline.engine.host.Situation;
-import io.causeline.engine.pieces.Piece;
-import io.causeline.engine.pieces.PieceIndex;
-import io.causeline.engine.pieces.PieceSource;
-import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Request;
-import io.causeline.engine.slice.SliceOwner;
-import io.causeline.engine.slice.stored.OldSlices;
-import io.causeline.recorder.ActorState;
-import io.causeline.recorder.Context;
-import io.causeline.recorder.doubles.MemoryNode;
-import io.causeline.report.ForgottenNodes;
-import io.causeline.report.NodeState;
-import io.causeline.report.OpenSince;
-import io.causeline.report.coverage.Reviews;
-import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
-import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.CapturePlan;
-import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Slices;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What a slice says of falling clocks. */
@@ -119,5 +92,4 @@ class ClockFallsTest extends OneSliceOwner {
     in.blob();
     noFallWithin.put(slice, in.signed());
   }
-
 }

@@ -1,7 +1,5 @@
 package io.causeline.engine.slice.link;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Owners;
@@ -13,7 +11,6 @@ import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
-import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.slice.SliceOwner;
 import io.causeline.engine.slice.stored.OldSlices;
@@ -27,16 +24,13 @@ import io.causeline.report.coverage.Reviews;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 
 /** One node's slices, whose one owner links only when the test lets it. */
 abstract class OneSliceOwner implements PieceSource, Post, Owners {
