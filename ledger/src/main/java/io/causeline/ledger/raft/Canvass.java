@@ -53,8 +53,8 @@ public final class Canvass {
     List<Voter> others = otherFollowers(instance.leader());
     connected.retainAll(others);
     for (Voter other : others) {
-      var line = peers.call(other.address(), Call.STALLED, PeerCalls.NOTHING);
-      var answer =
+      var unusedLine = peers.call(other.address(), Call.STALLED, PeerCalls.NOTHING);
+      var unusedAnswer =
           ask(other)
               .whenComplete(
                   (given, failure) -> {
