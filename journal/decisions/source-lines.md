@@ -36,4 +36,9 @@ Tests, staging and rare branches thus have every line in their first report. An 
 
 Each monitor reads the forks of the 64 latest open groups from the ledger, and tells its agents. That needs no new stored data, and ends by itself when a group is resolved.
 
+## Helpers
+
+Real code asks through a helper, such as Ditto's `AskWithRetry`, so every fork had the helper's line. Marking each call that passes a reference would miss a helper that keeps its reference in a field,
+and a helper that throws would leave its mark. So the stack is read after all, but only on a line's credit, and not for a line in the actor's own class.
+
 **Wrong guess.** That the short path could ask for an aside, fail on a full ring, and leave the rest to the general path. Both then paid for it, and `ShortStepTest` saw their bytes differ.

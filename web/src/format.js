@@ -86,7 +86,7 @@ export function who(event) {
   if (event.kind === "dead-letter") {
     return event.actor ?? "dead letters";
   }
-  return event.actor ?? (event.thread ? `thread ${event.thread}` : "no actor");
+  return event.path ?? event.actor ?? (event.thread ? `thread ${event.thread}` : "no actor");
 }
 
 /** Such as "sends DockRelease". @param {ChainEvent} event */
@@ -124,6 +124,9 @@ export function crossingPlace(events) {
 
 /** The event's line of code, or those from which it has come at other times. @param {ChainEvent} event */
 export function lines(event) {
+  if (event.caller) {
+    return `${event.source} from ${event.caller}`;
+  }
   return event.source ?? (event.usualSources && `usually ${event.usualSources.join(" or ")}`);
 }
 

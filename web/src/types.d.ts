@@ -11,6 +11,7 @@ interface ChainEvent {
   service?: string;
   version?: string;
   actor: string | null;
+  path?: string;
   actorClass?: string;
   thread?: string;
   step?: number;
@@ -20,6 +21,7 @@ interface ChainEvent {
   time: string;
   to?: string[];
   source?: string;
+  caller?: string;
   usualSources?: string[];
   trace?: { id: string; span: string; sampled: boolean };
   standing?: {

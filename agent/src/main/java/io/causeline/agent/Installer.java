@@ -1,7 +1,7 @@
 package io.causeline.agent;
 
 import io.causeline.agent.hooks.AllHooks;
-import io.causeline.agent.trace.FailureSites;
+import io.causeline.agent.trace.StackSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.RunningTests;
 import io.causeline.agent.trace.Sends;
@@ -59,7 +59,7 @@ public final class Installer {
       Call.stampWith(CallStamps.of(options));
     }
     Node.recorder().watchesPeers();
-    Node.recorder().locateWith(new FailureSites());
+    Node.recorder().locateWith(new StackSites());
     Node.recorder().findSendsWith(new Sends());
     Node.recorder().findClassesAmong(instrumentation::getAllLoadedClasses);
     installed = true;

@@ -44,7 +44,7 @@ class SourceLinesIT {
         records.of(RecordKind.STEP).stream().filter(it -> it.message().equals("Said")).toList();
     assertThat(receives)
         .filteredOn(it -> !isOfFlood(it))
-        .hasSize(20)
+        .hasSize(22)
         .allSatisfy(
             it ->
                 assertThat(lineOfSend(it))
@@ -67,6 +67,6 @@ class SourceLinesIT {
   }
 
   private static String lineOf(Entry entry) {
-    return entry.shape() == null ? "" : String.join(" or ", entry.shape().source().lines());
+    return entry.shape() == null ? "" : String.join(" from ", entry.shape().source().lines());
   }
 }

@@ -37,7 +37,7 @@ final class Samples {
             event("ask", Event.Kind.SEND, "Shipment/" + number, "Request", fields, 5)
                 .within(new Trace(traceId(number), "b7ad6b7169203331", true)),
             event("ack", Event.Kind.SEND, "Shipment/" + number, "CaptureAck", fields, 6)
-                .from("Shipment.scala:41", List.of())
+                .from("Shipment.scala:41", null)
                 .sentTo(List.of("Ledger/" + dock))
                 .asMatch(new Standing(Standing.Order.CONCURRENT, "ask", "It was concurrent.")));
     List<Link> links =

@@ -48,6 +48,36 @@ class ReportContentTest {
         .allMatch(it -> "docks".equals(it.service()) && "2.4.1".equals(it.version()));
   }
 
+  private static final class Writer {}
+
+  private static Report ofGrandchild() throws RuleException {
+    Scene scene = new Scene("rule r { never Writer(\"pa\") sends Release }");
+    Scene.Entity thing = scene.east.start("thing", "s161", 0);
+    Scene.Entity other = scene.east.startChild(scene.east.start("thing", 7), Writer.class, "en");
+    Scene.Entity child = scene.east.startChild(thing, Writer.class, "en");
+    Scene.Entity grandchild = scene.east.startChild(child, Writer.class, "pa");
+    grandchild.receives(child.receives(other.wakes().sends("go")).sends("on")).sends(new Release(7));
+    return onlyReport(scene);
+  }
+
+  @Test
+  void anEntitysDescendantShowsItsEntityAndRulesStillGoByItsName() throws RuleException {
+    Report report = ofGrandchild();
+
+    assertThat(report.events().stream().map(Event::who).distinct())
+        .endsWith("thing/7/en", "thing/s161/en", "thing/s161/en/pa");
+    assertThat(report.events()).last().extracting(Event::actor).isEqualTo("Writer/pa");
+    assertThat(report.summary()).startsWith("Writer thing/s161/en/pa sent Release");
+  }
+
+  @Test
+  void aHashedEntitysIdDoesNotLeaveWithItsDescendants() throws RuleException {
+    Scene scene = new Scene("hash actor thing\nrule r { never Writer sends Release }");
+    scene.east.startChild(scene.east.start("thing", "s161", 0), Writer.class, "pa").wakes().sends(new Release(7));
+
+    assertThat(onlyReport(scene).toString()).doesNotContain("s161");
+  }
+
   @Test
   void aReportKeepsItsRulesText() throws RuleException {
     Scene scene = new Scene("show shipment\n" + PAID);

@@ -548,6 +548,15 @@ final class Scene {
       return new Entity(agent, actor);
     }
 
+    Entity startChild(Entity parent, Class<?> type, String name) {
+      now++;
+      ActorState actor = new ActorState(null, name, type, () -> "");
+      actor.setParent(parent.actor);
+      actor.findEntityAbove();
+      agent.recorder().start(context, actor, 0, 0);
+      return new Entity(agent, actor);
+    }
+
     /** Starts an entity as a shard does, for a message that the entity has not received yet. */
     Entity startFor(String kind, long id, Sent request) {
       now++;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public class ActorState {
   private static final VarHandle FIRST = firstHandle();
   private static final int SEQ_BITS = 40;
+  private static final long[] NO_WORDS = {};
 
   public @Nullable String entityType;
   public String id = "";
@@ -76,6 +77,12 @@ public class ActorState {
   private long thirdIdWord;
   private int idWords;
   private long @Nullable [] longId;
+
+  /** As {@link Role#under}. */
+  public String under = "";
+
+  /** As a payload holds it, if that is not empty. */
+  private long[] ancestry = NO_WORDS;
 
   /**
    * Describes an actor.
@@ -164,6 +171,26 @@ public class ActorState {
   /** Names the actor's parent, whose id its own name may repeat. Call it before any record. */
   public final void setParent(@Nullable ActorState parent) {
     this.parent = parent;
+  }
+
+  /** Names the sharded entity that this descends from, if any. Call it before any record. */
+  public final void findEntityAbove() {
+    String between = "";
+    for (ActorState above = parent; above != null; above = above.parent) {
+      if (above.entityType != null) {
+        Payload packed = new Payload();
+        packed.put(Values.normalize(above.id + between));
+        ancestry = packed.toArray();
+        under = above.entityType;
+        return;
+      }
+      // A relay, such as a backoff supervisor, is never described.
+      between = above.id.isEmpty() ? between : "/" + above.id + between;
+    }
+  }
+
+  public final void putAncestry(Payload payload) {
+    payload.putWords(ancestry);
   }
 
   public final boolean hasStepped() {

@@ -4,4 +4,10 @@ package io.causeline.recorder;
 public interface Locator {
   /** The innermost of the application's lines, as {@link Sites} numbers it. */
   int ofFailure(Throwable failure);
+
+  /**
+   * The line that has called the helper which is sending now, from this site. There is none if the
+   * site is in the actor's own class.
+   */
+  int callerOf(int site, String actorClass);
 }

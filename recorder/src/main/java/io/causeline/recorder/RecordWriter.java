@@ -275,8 +275,7 @@ public final class RecordWriter {
           context,
           activity,
           actor,
-          kind,
-          reading.at(site),
+          kind, located(node, reading, site),
           message,
           activity.head,
           Stamp.OWN);
@@ -296,7 +295,13 @@ public final class RecordWriter {
   @Nullable Reading asideBefore(Registration node, Reading send, int site) {
     return site == Sites.NONE
         ? null
-        : send.sources().asideAt(site, node.clock().notEarlierThan(), forks);
+        : send.sources().asideAt(site, node.clock().notEarlierThan(), forks, locator);
+  }
+
+  /** The reading for a send's own record. */
+  @ForceInline
+  Reading located(Registration node, Reading send, int site) {
+    return site == Sites.NONE ? send : send.sources().at(site, node.clock().notEarlierThan(), locator);
   }
 
   /** Whether a rule names this event. */

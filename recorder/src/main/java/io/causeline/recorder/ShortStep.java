@@ -181,7 +181,8 @@ public abstract class ShortStep {
         || reading.role.appliedPlan != current.appliedPlan()) {
       return false;
     } else if (reading.watched()) {
-      return write(recordWriter, SEND_FLAGS, actor, reading.at(site), message, head, Stamp.OWN);
+      Reading located = recordWriter.located(current.registration(), reading, site);
+      return write(recordWriter, SEND_FLAGS, actor, located, message, head, Stamp.OWN);
     } else if (sends == Stamp.INDEX_MAX) {
       return false;
     }

@@ -1,5 +1,6 @@
 package io.causeline.report;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
@@ -20,14 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param causesCutShort true for a match whose causes, or whose fork, the chain may lack
  * @param waitsLeftOut true if its thread had waited for other work, which the chain does not show
  * @param to for a send, those who are known to have received it: actors, or else threads
- * @param source the line of a send that a rule names, or of a failure, as "Dock.scala:41"
- * @param usualSources without a source: the lines from which this kind of actor sent this class of
- *     message, or failed so, at other times
+ * @param source its line, as "Dock.scala:41"
+ * @param usualSources only in stored reports of 0.7.0: the lines of other such events
  * @param standing for a match, how it stands to the trigger
  * @param trace for a root, or another send of no actor, the span that its thread was in
  * @param service that of its node, if the agent was told
  * @param version likewise
  * @param remarks what the report says of it
+ * @param path for an actor below a sharded entity, as "thing/s161/pa"
+ * @param caller if the source is in a helper, the line that has called that, where it is known
  */
 public record Event(
     String id,
@@ -50,7 +52,8 @@ public record Event(
     @Nullable Trace trace,
     @Nullable String service,
     @Nullable String version,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Remark> remarks) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Remark> remarks,
+ @Nullable String path, @Nullable String caller) {
   public Event {
     remarks = remarks == null ? List.of() : remarks;
     to = to == null ? List.of() : to;
@@ -91,105 +94,71 @@ public record Event(
         null,
         null,
         null,
-        List.of());
+        List.of(), null, null);
   }
 
   public Event cutShort() {
-    return marked(true, waitsLeftOut, to, source, usualSources, standing);
+    return with(marks -> marks.causesCutShort = true);
   }
 
   public Event withoutSomeWaits() {
-    return marked(causesCutShort, true, to, source, usualSources, standing);
+    return with(marks -> marks.waitsLeftOut = true);
   }
 
   public Event sentTo(List<String> recipients) {
-    return marked(causesCutShort, waitsLeftOut, recipients, source, usualSources, standing);
+    return with(marks -> marks.to = recipients);
   }
 
-  public Event from(@Nullable String line, List<String> usualLines) {
-    return marked(causesCutShort, waitsLeftOut, to, line, usualLines, standing);
+  public Event from(String line, @Nullable String callersLine) {
+    return with(marks -> { marks.source = line; marks.caller = callersLine; });
   }
 
   public Event asMatch(Standing how) {
-    return marked(causesCutShort, waitsLeftOut, to, source, usualSources, how);
+    return with(marks -> marks.standing = how);
   }
 
   public Event within(Trace span) {
-    return placed(span, service, version, remarks);
+    return with(marks -> marks.trace = span);
   }
 
   public Event deployedAs(@Nullable String itsService, @Nullable String itsVersion) {
-    return placed(trace, itsService, itsVersion, remarks);
+    return with(marks -> { marks.service = itsService; marks.version = itsVersion; });
   }
 
   public Event withRemarks(List<Remark> all) {
-    return placed(trace, service, version, all);
+    return with(marks -> marks.remarks = all);
   }
 
-  private Event placed(
-      @Nullable Trace span,
-      @Nullable String itsService,
-      @Nullable String itsVersion,
-      List<Remark> said) {
-    return new Event(
-        id,
-        kind,
-        node,
-        actor,
-        actorClass,
-        thread,
-        step,
-        continuation,
-        message,
-        fields,
-        time,
-        causesCutShort,
-        waitsLeftOut,
-        to,
-        source,
-        usualSources,
-        standing,
-        span,
-        itsService,
-        itsVersion,
-        said);
+  public Event at(String itsPath) {
+    return with(marks -> marks.path = itsPath);
   }
 
-  private Event marked(
-      boolean cut,
-      boolean lacksWaits,
-      List<String> recipients,
-      @Nullable String line,
-      List<String> usualLines,
-      @Nullable Standing how) {
-    return new Event(
-        id,
-        kind,
-        node,
-        actor,
-        actorClass,
-        thread,
-        step,
-        continuation,
-        message,
-        fields,
-        time,
-        cut,
-        lacksWaits,
-        recipients,
-        line,
-        usualLines,
-        how,
-        trace,
-        service,
-        version,
-        remarks);
+  /** All that can be added to an event. */
+  private final class Marks {
+    boolean causesCutShort = Event.this.causesCutShort;
+    boolean waitsLeftOut = Event.this.waitsLeftOut;
+    List<String> to = Event.this.to;
+    @Nullable String source = Event.this.source;
+    @Nullable Standing standing = Event.this.standing;
+    @Nullable Trace trace = Event.this.trace;
+    @Nullable String service = Event.this.service;
+    @Nullable String version = Event.this.version;
+    List<Remark> remarks = Event.this.remarks;
+    @Nullable String path = Event.this.path;
+    @Nullable String caller = Event.this.caller;
+  }
+
+  private Event with(Consumer<Marks> change) {
+    Marks marks = new Marks();
+    change.accept(marks);
+    return new Event(id, kind, node, actor, actorClass, thread, step, continuation, message, fields, time,
+      marks.causesCutShort, marks.waitsLeftOut, marks.to, marks.source, usualSources, marks.standing, marks.trace, marks.service, marks.version, marks.remarks, marks.path, marks.caller);
   }
 
   /** The event's actor, or what stands in for one. */
   public String who() {
     if (actor != null) {
-      return actor;
+      return path == null ? actor : path;
     } else if (kind == Kind.DEAD_LETTER) {
       return "dead letters";
     }

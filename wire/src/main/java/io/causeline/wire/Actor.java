@@ -5,6 +5,12 @@ public class Actor {
   /** For a persistent actor, a code of its journal and persistence id; otherwise 0. */
   public long identity;
 
+  /**
+   * Only for a role that {@linkplain Role#hasAncestry has one}: its entity's id, and after slashes
+   * the names of any actors between the two.
+   */
+  public Object ancestry = Values.UNREADABLE;
+
   long firstSeq = -1;
   long lastSeq = -1;
   long lastStep;

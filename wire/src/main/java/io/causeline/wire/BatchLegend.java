@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchLegend {
   /** What a form takes in the arrays below. */
-  private static final int FORM_BYTES = 4 * Long.BYTES + Integer.BYTES;
+  private static final int FORM_BYTES = 4 * Long.BYTES + Integer.BYTES + 1;
 
   private final byte[] bytes;
   private final Base base;
@@ -30,8 +30,10 @@ final class BatchLegend {
   /** Their roles and shapes have the reader's own numbers, and shapes still count from 1. */
   final long[] forms;
 
-  /** By form: how many values such a record has, with a new actor's id. */
+  /** By form: how many values such a record has, and how many of them come before its fields. */
   final int[] valueCounts;
+
+  final byte[] actorValueCounts;
 
   /** See {@link BatchReader#formNotes}. */
   long[] notes = new long[0];
@@ -79,10 +81,12 @@ final class BatchLegend {
     }
     forms = Arrays.copyOf(all.numbers, all.count);
     valueCounts = new int[forms.length];
+    actorValueCounts = new byte[forms.length];
     for (int at = 0; at < forms.length; at++) {
       int shape = Form.shape(forms[at]);
-      valueCounts[at] =
-          Form.bit(forms[at], Form.NEW_ACTOR)
+      int ofActor = roles.get(Form.role(forms[at])).hasAncestry() ? 2 : 1;
+      actorValueCounts[at] = (byte) (Form.bit(forms[at], Form.NEW_ACTOR) * ofActor);
+      valueCounts[at] = actorValueCounts[at]
               + (shape == 0 ? 0 : shapes.get(shape - 1).fields().size());
     }
   }

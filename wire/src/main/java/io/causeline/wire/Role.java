@@ -18,6 +18,8 @@ import java.util.List;
  *     threads' strands that set it up. False where the agent cannot say so
  * @param idSecret what its cluster's {@link IdCodes} are made with; 0 in a scripted run or an
  *     archive that has none
+ * @param under for a descendant of a sharded entity, that entity's type; otherwise empty. Each such
+ *     actor has an {@link Actor#ancestry}. No rule goes by either
  */
 public record Role(
     String kind,
@@ -30,13 +32,15 @@ public record Role(
     int home,
     boolean provisional,
     boolean followsNoRead,
-    long idSecret) {
+    long idSecret,
+    String under) {
 
   private static final int ID_COMPARABLE = 1;
   private static final int HAS_HOME = 2;
   private static final int PROVISIONAL = 4;
   private static final int FOLLOWS_NO_READ = 8;
   private static final int HAS_ID_SECRET = 16;
+  private static final int IS_UNDER = 32;
 
   /** For actors whose class is known. */
   public Role(
@@ -49,7 +53,7 @@ public record Role(
       boolean idComparable,
       int home) {
     this(
-        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false, 0);
+        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false, 0, "");
   }
 
   /** For actors that have no home. */
@@ -82,7 +86,7 @@ public record Role(
         home,
         provisional,
         followsNoRead,
-        idSecret);
+        idSecret, under);
   }
 
   /**
@@ -101,7 +105,7 @@ public record Role(
         home,
         provisional,
         true,
-        idSecret);
+        idSecret, under);
   }
 
   public Role at(int otherHome) {
@@ -116,7 +120,7 @@ public record Role(
         otherHome,
         provisional,
         followsNoRead,
-        idSecret);
+        idSecret, under);
   }
 
   public Role withIdSecret(long secret) {
@@ -131,7 +135,15 @@ public record Role(
         home,
         provisional,
         followsNoRead,
-        secret);
+        secret, under);
+  }
+
+  public Role below(String entityType) {
+    return new Role(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, followsNoRead, idSecret, entityType);
+  }
+
+  public boolean hasAncestry() {
+    return !under.isEmpty();
   }
 
   /** Equal for roles under which one entity or persistent actor has one identity. */
@@ -152,7 +164,7 @@ public record Role(
         home,
         true,
         followsNoRead,
-        idSecret);
+        idSecret, under);
   }
 
   /** This role with the class and kinds that an outcome gives it. Identity never changes. */
@@ -168,7 +180,7 @@ public record Role(
         home,
         false,
         false,
-        idSecret);
+        idSecret, under);
   }
 
   /**
@@ -223,12 +235,16 @@ public record Role(
             | (home != 0 ? HAS_HOME : 0)
             | (provisional ? PROVISIONAL : 0)
             | (followsNoRead ? FOLLOWS_NO_READ : 0)
-            | (idSecret != 0 ? HAS_ID_SECRET : 0));
+            | (idSecret != 0 ? HAS_ID_SECRET : 0)
+ | (hasAncestry() ? IS_UNDER : 0));
     if (home != 0) {
       out.varint(home);
     }
     if (idSecret != 0) {
       out.int64(idSecret);
+    }
+    if (hasAncestry()) {
+      out.text(under);
     }
   }
 
@@ -255,6 +271,7 @@ public record Role(
         home,
         (flags & PROVISIONAL) != 0,
         (flags & FOLLOWS_NO_READ) != 0,
-        (flags & HAS_ID_SECRET) != 0 ? in.int64() : 0);
+        (flags & HAS_ID_SECRET) != 0 ? in.int64() : 0,
+ (flags & IS_UNDER) != 0 ? in.text() : "");
   }
 }

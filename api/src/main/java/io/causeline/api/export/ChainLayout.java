@@ -75,7 +75,7 @@ public final class ChainLayout {
   /** The line of the event, or those from which it has come at other times; else empty. */
   public static String lines(Event event) {
     if (event.source() != null) {
-      return event.source();
+      return event.source() + (event.caller() == null ? "" : " from " + event.caller());
     }
     return event.usualSources().isEmpty()
         ? ""

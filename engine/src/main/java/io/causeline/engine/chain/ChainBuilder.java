@@ -625,6 +625,8 @@ public final class ChainBuilder {
             Times.instant(record.clock));
     NodeState node = graph.roster.get(record.node());
     event = node == null ? event : event.deployedAs(node.service(), node.version());
+    String path = record.type.role.hasAncestry() ? record.path() : null;
+    event = path == null ? event : event.at(path);
     Trace trace = record.id == message.id ? traceOf(record.type, values) : null;
     event = trace == null ? event : event.within(trace);
     return record.id == message.id ? located(event, record) : event;
@@ -633,9 +635,8 @@ public final class ChainBuilder {
   /** A record of an older agent may have only the lines of other events, which are left out. */
   private static Event located(Event event, Vertex record) {
     Shape shape = record.type.shape;
-    return shape != null && shape.source().exact()
-        ? event.from(shape.source().lines().get(0), List.of())
-        : event;
+    List<String> lines = shape != null && shape.source().exact() ? shape.source().lines() : List.of();
+    return lines.isEmpty() ? event : event.from(lines.get(0), lines.size() > 1 ? lines.get(1) : null);
   }
 
   private static @Nullable Trace traceOf(RecordType type, @Nullable Object[] values) {

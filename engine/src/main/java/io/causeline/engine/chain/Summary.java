@@ -119,9 +119,11 @@ public final class Summary {
   }
 
   static String subject(Event event) {
-    return event.actor() == null
-        ? "thread " + event.thread()
-        : event.actor().replaceFirst("/", " ");
+    if (event.actor() == null) {
+      return "thread " + event.thread();
+    }
+    String[] kindAndId = event.actor().split("/", 2);
+    return kindAndId[0] + " " + (event.path() == null ? kindAndId[1] : event.path());
   }
 
   static String sentence(Event event) {

@@ -55,7 +55,7 @@ public final class Vertex {
   /** In a reply, the slice in which all records that follow this one were found; otherwise 0. */
   public long followedIn;
 
-  /** The actor's id and then the fields, as batches have them. */
+  /** The actor's id, the fields and any ancestry, as batches have them. */
   byte[] values = NO_VALUES;
 
   /** By place among the values, the text that is left of each collection after {@link #shorten}. */
@@ -177,6 +177,16 @@ public final class Vertex {
 
   public @Nullable Object actorId() {
     return values.length == 0 ? Values.UNREADABLE : Values.read(new ByteReader(values));
+  }
+
+  /** As {@code thing/s161/pa} for an entity's descendant. Null for any other, or a withheld id. */
+  public @Nullable String path() {
+    ByteReader in = new ByteReader(values);
+    for (int left = 1 + type.fields().size(); left > 0 && in.remaining() > 0; left--) {
+      Values.skip(in);
+    }
+    Object ancestry = in.remaining() > 0 ? Values.read(in) : Values.UNREADABLE;
+    return ancestry == Values.UNREADABLE ? null : type.role.under() + "/" + ancestry + "/" + actorId();
   }
 
   /** The actor's id, and then one value for each field. */

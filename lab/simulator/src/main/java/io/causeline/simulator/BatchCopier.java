@@ -85,6 +85,9 @@ final class BatchCopier {
     Actor[] actors = new Actor[reader.actorCount()];
     for (int actor = 0; actor < actors.length; actor++) {
       actors[actor] = new Actor();
+      if (reader.role(reader.definedAt(actor)).hasAncestry()) {
+        actors[actor].ancestry = Objects.requireNonNull(valueAt(reader.idPlace(actor) - 1));
+      }
       if (reader.role(reader.definedAt(actor)).nature() == Role.Nature.PERSISTENT) {
         actors[actor].identity = copy.code(reader.identity(actor));
       } else if (reader.identity(actor) != 0) {

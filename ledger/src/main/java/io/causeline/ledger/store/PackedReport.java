@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
@@ -62,7 +63,7 @@ record PackedReport(
         ChainShape.groupId(report),
         report.clauseFingerprint(),
         report.bindings().values().stream().map(String::valueOf).distinct().toList(),
-        report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
+        report.events().stream().flatMap(event -> Stream.of(event.actor(), event.path())).filter(Objects::nonNull).distinct().toList(),
         Trace.of(report.events()).stream().map(Trace::id).toList(),
         DeployCounts.partsOf(report),
         !report.pages(),

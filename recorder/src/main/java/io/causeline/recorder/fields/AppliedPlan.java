@@ -93,7 +93,8 @@ public final class AppliedPlan {
       List<String> kindsByGlob,
       boolean maybeSecret,
       boolean kindOpen,
-      int home) {
+      int home,
+ String under) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof RoleKey key
@@ -103,6 +104,7 @@ public final class AppliedPlan {
           && maybeSecret == key.maybeSecret
           && kindOpen == key.kindOpen
           && home == key.home
+          && under.equals(key.under)
           && kindsByGlob.equals(key.kindsByGlob);
     }
 
@@ -225,7 +227,7 @@ public final class AppliedPlan {
     List<String> byGlob = type == THREAD ? kindsOfGiver(actor) : kindsByGlob(actor);
     boolean unread = ThreadState.followsNoRead(actor);
     Class<?> keyed = unread ? ThreadState.class : type;
-    RoleKey key = new RoleKey(actor.entityType, keyed, nature, byGlob, maybeSecret, kindOpen, home);
+    RoleKey key = new RoleKey(actor.entityType, keyed, nature, byGlob, maybeSecret, kindOpen, home, actor.under);
     Map<RoleKey, RoleReader> known = rolesByClass.get(type);
     Map<RoleKey, RoleReader> roles =
         known != null ? known : rolesByClass.put(type, new ConcurrentHashMap<>());
@@ -328,7 +330,7 @@ public final class AppliedPlan {
             idScheme,
             true,
             key.home())
-        .withIdSecret(idSecret);
+        .withIdSecret(idSecret).below(key.under());
   }
 
   Shape shapeOf(BuiltIn builtIn) {

@@ -43,6 +43,7 @@ public final class Reading {
   private final boolean[] hashed;
   private final long headerBits;
   private final boolean hasIdentity;
+  private final boolean hasAncestry;
   private volatile long @Nullable [] definition;
   private volatile boolean knownToSender;
   private @Nullable SourceLines sources;
@@ -77,6 +78,7 @@ public final class Reading {
         (long) role.appliedPlan.nextReading() << Ring.READING_SHIFT
             | (role.appliedPlan.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
     hasIdentity = role.role.nature() == Role.Nature.PERSISTENT;
+    hasAncestry = role.role.hasAncestry();
   }
 
   public static Reading withoutFields(RoleReader role, boolean watched, @Nullable Shape shape) {
@@ -95,7 +97,7 @@ public final class Reading {
   /** The reading for the events of one line. */
   @ForceInline
   public Reading at(int site) {
-    return site == Sites.NONE ? this : sources().at(site);
+    return site == Sites.NONE ? this : sources().at(site, 0, null);
   }
 
   /** Threads that race here may each make one, and all but one are dropped. */
@@ -169,6 +171,9 @@ public final class Reading {
     }
     if (hasIdentity) {
       into.putWord(actor.identityUnder(role.appliedPlan.idSecret));
+    }
+    if (hasAncestry) {
+      actor.putAncestry(into);
     }
     actor.putId(into);
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.Locator;
 import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An event with a record has its line in that record's shape, which a batch spells out once. A
  * send with no record needs an aside before it. So it gets one only while its line is seldom used,
- * or once a report has shown such a send as a fork. See journal/decisions/source-lines.md.
+ * or once a report has shown such a send as a fork. Only for a line that is seldom used is the stack read, to see who has called a helper. See journal/decisions/source-lines.md.
  *
  * <p>Threads may race here, which at worst makes a reading or an aside more.
  */
@@ -27,18 +28,36 @@ public final class SourceLines {
 
   private static final int LINES_MAX = 64;
 
+  /** A line that so often in a row shows no caller is taken for no helper's. */
+  private static final int CALLER_TRIES = 4;
+
   private static final class Line {
     final int site;
     final Reading reading;
 
-    /** Each aside moves this on, and none is written while it lies ahead. */
+    /** Each aside, or look at the stack, moves this on. There is none while it lies ahead. */
     long paidUntil;
 
     long restsUntil;
+    int callerTries = CALLER_TRIES;
+    volatile Line[] callers = {};
 
     Line(int site, Reading reading) {
       this.site = site;
       this.reading = reading;
+    }
+
+    boolean pay(long now) {
+      long paid = Math.max(paidUntil, now - (AT_ONCE - 1) * EVERY_MICROS);
+      if (paid <= now) {
+        paidUntil = paid + EVERY_MICROS;
+      }
+      return paid <= now;
+    }
+
+    void rest(long now) {
+      restsUntil = now + REST_MICROS;
+      paidUntil = restsUntil;
     }
   }
 
@@ -54,34 +73,52 @@ public final class SourceLines {
             unlocated.role.role.className(), Objects.requireNonNull(unlocated.shape()).name());
   }
 
-  /** The reading for an event's own record. */
+  /** The reading for an event's own record. With a locator, it may have a helper's caller too. */
   @ForceInline
-  public Reading at(int site) {
+  public Reading at(int site, long now, @Nullable Locator locator) {
     Line line = find(ownRecords, site);
-    return line != null ? line.reading : addOwn(site);
+    return line != null && (line.callerTries == 0 || now < line.restsUntil)
+        ? line.reading
+        : learn(line, site, now, locator);
+  }
+
+  @DontInline
+  private Reading learn(@Nullable Line known, int site, long now, @Nullable Locator locator) {
+    if (known == null && ownRecords.length == LINES_MAX) {
+      return unlocated;
+    }
+    Line line = known != null ? known : new Line(site, unlocated.from(sourceOf(site)));
+    if (known == null) {
+      ownRecords = with(ownRecords, line);
+    }
+    if (line.pay(now)) {
+      return withCaller(line, locator);
+    }
+    line.rest(now);
+    return line.reading;
   }
 
   /** The reading of the aside that must come just before a send with no record, if one must. */
   @ForceInline
-  public @Nullable Reading asideAt(int site, long now, Set<ForkedSend> forks) {
+  public @Nullable Reading asideAt(
+      int site, long now, Set<ForkedSend> forks, @Nullable Locator locator) {
     Line line = find(asides, site);
-    return line != null && now < line.restsUntil ? null : spend(line, site, now, forks);
+    return line != null && now < line.restsUntil ? null : spend(line, site, now, forks, locator);
   }
 
   @DontInline
-  private @Nullable Reading spend(@Nullable Line known, int site, long now, Set<ForkedSend> forks) {
+  private @Nullable Reading spend(
+      @Nullable Line known, int site, long now, Set<ForkedSend> forks, @Nullable Locator locator) {
     Line line = known != null ? known : addAside(site);
-    if (line == null || forks.contains(asFork)) {
-      return line == null ? null : line.reading;
-    }
-    long paidUntil = Math.max(line.paidUntil, now - (AT_ONCE - 1) * EVERY_MICROS);
-    if (paidUntil > now) {
-      line.restsUntil = now + REST_MICROS;
-      line.paidUntil = line.restsUntil;
+    if (line == null) {
       return null;
+    } else if (line.pay(now)) {
+      return withCaller(line, locator);
+    } else if (forks.contains(asFork)) {
+      return line.reading;
     }
-    line.paidUntil = paidUntil + EVERY_MICROS;
-    return line.reading;
+    line.rest(now);
+    return null;
   }
 
   /** Undoes {@link #asideAt}, for a caller that will ask again. */
@@ -92,16 +129,6 @@ public final class SourceLines {
     }
   }
 
-  @DontInline
-  private Reading addOwn(int site) {
-    if (ownRecords.length == LINES_MAX) {
-      return unlocated;
-    }
-    Line line = new Line(site, unlocated.from(sourceOf(site)));
-    ownRecords = with(ownRecords, line);
-    return line.reading;
-  }
-
   private @Nullable Line addAside(int site) {
     if (asides.length == LINES_MAX) {
       return null;
@@ -110,6 +137,22 @@ public final class SourceLines {
     Line line = new Line(site, Reading.withoutFields(unlocated.role, false, shape));
     asides = with(asides, line);
     return line;
+  }
+
+  /** With no actor, nothing tells a helper from the code that a test framework or a server runs. */
+  private Reading withCaller(Line line, @Nullable Locator locator) {
+    int site =
+        line.callerTries == 0 || locator == null || asFork.actorClass().isEmpty()
+            ? Sites.NONE
+            : locator.callerOf(line.site, asFork.actorClass());
+    line.callerTries = site == Sites.NONE ? Math.max(0, line.callerTries - 1) : CALLER_TRIES;
+    Line caller = find(line.callers, site);
+    if (caller == null && site != Sites.NONE && line.callers.length < LINES_MAX) {
+      List<String> both = List.of(Sites.lineOf(line.site), Sites.lineOf(site));
+      caller = new Line(site, line.reading.from(new Shape.Source(both, true)));
+      line.callers = with(line.callers, caller);
+    }
+    return caller == null ? line.reading : caller.reading;
   }
 
   private static Shape.Source sourceOf(int site) {

@@ -107,6 +107,11 @@ final class RecordCopier {
 
   private long seq;
 
+  /** Where the payload has the record's ancestry, which is read only for a batch's new actor. */
+  private int ancestryAt;
+
+  private final Values.Packed ancestry = this::writeAncestry;
+
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that make it.
   private long fetched;
 
@@ -206,6 +211,10 @@ final class RecordCopier {
     boolean namedByFirst = role.nature() == Role.Nature.PLAIN || role.isFrameworks();
     if (namedByFirst && ring.firstSeq() > seq) {
       return replace("two threads made an actor's first record at once");
+    }
+    if (reading.role.hasAncestry()) {
+      ancestryAt = payload.at;
+      payload.skip();
     }
     int idAt = payload.at;
     KnownActor actor = actor(ofActor, known, identity);
@@ -323,6 +332,8 @@ final class RecordCopier {
       actor.idForm = reading.idForm;
       actor.assignment = known.number;
       actor.reset(first);
+      // An entity's id is sent only where its descendant's is, which a hashed entity withholds.
+      actor.ancestry = reading.idForm == IdForm.CLEAR ? ancestry : Values.UNREADABLE;
       actor.hashedId = reading.idForm == IdForm.HASHED ? known.hash.of(ring.payload.take()) : null;
       // Anyone could try out likely ids against a code that has no key. While any kind is hashed,
       // all are keyed, since one incarnation's id may be withheld and the next one's not.
@@ -331,6 +342,13 @@ final class RecordCopier {
       actor.identity = secret ? known.hash.code(identity, Stamp.record(node, first)) : identity;
     }
     return actor;
+  }
+
+  private void writeAncestry(ByteWriter out) {
+    int at = ring.payload.at;
+    ring.payload.at = ancestryAt;
+    ring.payload.writeTo(out);
+    ring.payload.at = at;
   }
 
   private Object id(KnownActor actor) {

@@ -437,6 +437,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
       }
     } else if (role == Role.APPLICATION) {
       describe(null, name(self), type, this);
+      if (!recorded) {
+        findEntityAbove();
+      }
     } else if (role == Role.OPAQUE) {
       describe(null, name(self), type, this);
       makeOpaque();

@@ -279,6 +279,9 @@ public final class Records {
     record.previous = previous(position);
     scratch.clear();
     copyValues(position, scratch);
+    if (record.type.role.hasAncestry()) {
+      valuesOf(position).copy(idPlace(position) - 1, scratch);
+    }
     record.setValues(scratch.toArray());
     return record;
   }
