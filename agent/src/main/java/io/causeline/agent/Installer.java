@@ -1,10 +1,10 @@
 package io.causeline.agent;
 
 import io.causeline.agent.hooks.AllHooks;
-import io.causeline.agent.trace.StackSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.RunningTests;
 import io.causeline.agent.trace.Sends;
+import io.causeline.agent.trace.StackSites;
 import io.causeline.agent.trace.actors.OpenWrites;
 import io.causeline.agent.trace.core.DeferredRecord;
 import io.causeline.agent.trace.services.Call;

@@ -56,7 +56,9 @@ class ReportContentTest {
     Scene.Entity other = scene.east.startChild(scene.east.start("thing", 7), Writer.class, "en");
     Scene.Entity child = scene.east.startChild(thing, Writer.class, "en");
     Scene.Entity grandchild = scene.east.startChild(child, Writer.class, "pa");
-    grandchild.receives(child.receives(other.wakes().sends("go")).sends("on")).sends(new Release(7));
+    grandchild
+        .receives(child.receives(other.wakes().sends("go")).sends("on"))
+        .sends(new Release(7));
     return onlyReport(scene);
   }
 
@@ -73,7 +75,11 @@ class ReportContentTest {
   @Test
   void aHashedEntitysIdDoesNotLeaveWithItsDescendants() throws RuleException {
     Scene scene = new Scene("hash actor thing\nrule r { never Writer sends Release }");
-    scene.east.startChild(scene.east.start("thing", "s161", 0), Writer.class, "pa").wakes().sends(new Release(7));
+    scene
+        .east
+        .startChild(scene.east.start("thing", "s161", 0), Writer.class, "pa")
+        .wakes()
+        .sends(new Release(7));
 
     assertThat(onlyReport(scene).toString()).doesNotContain("s161");
   }

@@ -275,7 +275,8 @@ public final class RecordWriter {
           context,
           activity,
           actor,
-          kind, located(node, reading, site),
+          kind,
+          located(node, reading, site),
           message,
           activity.head,
           Stamp.OWN);
@@ -301,7 +302,9 @@ public final class RecordWriter {
   /** The reading for a send's own record. */
   @ForceInline
   Reading located(Registration node, Reading send, int site) {
-    return site == Sites.NONE ? send : send.sources().at(site, node.clock().notEarlierThan(), locator);
+    return site == Sites.NONE
+        ? send
+        : send.sources().at(site, node.clock().notEarlierThan(), locator);
   }
 
   /** Whether a rule names this event. */

@@ -1,11 +1,11 @@
 package io.causeline.report;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,8 @@ public record Event(
     @Nullable String service,
     @Nullable String version,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Remark> remarks,
- @Nullable String path, @Nullable String caller) {
+    @Nullable String path,
+    @Nullable String caller) {
   public Event {
     remarks = remarks == null ? List.of() : remarks;
     to = to == null ? List.of() : to;
@@ -94,7 +95,9 @@ public record Event(
         null,
         null,
         null,
-        List.of(), null, null);
+        List.of(),
+        null,
+        null);
   }
 
   public Event cutShort() {
@@ -110,7 +113,11 @@ public record Event(
   }
 
   public Event from(String line, @Nullable String callersLine) {
-    return with(marks -> { marks.source = line; marks.caller = callersLine; });
+    return with(
+        marks -> {
+          marks.source = line;
+          marks.caller = callersLine;
+        });
   }
 
   public Event asMatch(Standing how) {
@@ -122,7 +129,11 @@ public record Event(
   }
 
   public Event deployedAs(@Nullable String itsService, @Nullable String itsVersion) {
-    return with(marks -> { marks.service = itsService; marks.version = itsVersion; });
+    return with(
+        marks -> {
+          marks.service = itsService;
+          marks.version = itsVersion;
+        });
   }
 
   public Event withRemarks(List<Remark> all) {
@@ -151,8 +162,30 @@ public record Event(
   private Event with(Consumer<Marks> change) {
     Marks marks = new Marks();
     change.accept(marks);
-    return new Event(id, kind, node, actor, actorClass, thread, step, continuation, message, fields, time,
-      marks.causesCutShort, marks.waitsLeftOut, marks.to, marks.source, usualSources, marks.standing, marks.trace, marks.service, marks.version, marks.remarks, marks.path, marks.caller);
+    return new Event(
+        id,
+        kind,
+        node,
+        actor,
+        actorClass,
+        thread,
+        step,
+        continuation,
+        message,
+        fields,
+        time,
+        marks.causesCutShort,
+        marks.waitsLeftOut,
+        marks.to,
+        marks.source,
+        usualSources,
+        marks.standing,
+        marks.trace,
+        marks.service,
+        marks.version,
+        marks.remarks,
+        marks.path,
+        marks.caller);
   }
 
   /** The event's actor, or what stands in for one. */

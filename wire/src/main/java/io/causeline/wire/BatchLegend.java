@@ -86,8 +86,8 @@ final class BatchLegend {
       int shape = Form.shape(forms[at]);
       int ofActor = roles.get(Form.role(forms[at])).hasAncestry() ? 2 : 1;
       actorValueCounts[at] = (byte) (Form.bit(forms[at], Form.NEW_ACTOR) * ofActor);
-      valueCounts[at] = actorValueCounts[at]
-              + (shape == 0 ? 0 : shapes.get(shape - 1).fields().size());
+      valueCounts[at] =
+          actorValueCounts[at] + (shape == 0 ? 0 : shapes.get(shape - 1).fields().size());
     }
   }
 

@@ -53,7 +53,18 @@ public record Role(
       boolean idComparable,
       int home) {
     this(
-        kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false, false, 0, "");
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        home,
+        false,
+        false,
+        0,
+        "");
   }
 
   /** For actors that have no home. */
@@ -86,7 +97,8 @@ public record Role(
         home,
         provisional,
         followsNoRead,
-        idSecret, under);
+        idSecret,
+        under);
   }
 
   /**
@@ -105,7 +117,8 @@ public record Role(
         home,
         provisional,
         true,
-        idSecret, under);
+        idSecret,
+        under);
   }
 
   public Role at(int otherHome) {
@@ -120,7 +133,8 @@ public record Role(
         otherHome,
         provisional,
         followsNoRead,
-        idSecret, under);
+        idSecret,
+        under);
   }
 
   public Role withIdSecret(long secret) {
@@ -135,11 +149,24 @@ public record Role(
         home,
         provisional,
         followsNoRead,
-        secret, under);
+        secret,
+        under);
   }
 
   public Role below(String entityType) {
-    return new Role(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, followsNoRead, idSecret, entityType);
+    return new Role(
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        home,
+        provisional,
+        followsNoRead,
+        idSecret,
+        entityType);
   }
 
   public boolean hasAncestry() {
@@ -164,7 +191,8 @@ public record Role(
         home,
         true,
         followsNoRead,
-        idSecret, under);
+        idSecret,
+        under);
   }
 
   /** This role with the class and kinds that an outcome gives it. Identity never changes. */
@@ -180,7 +208,8 @@ public record Role(
         home,
         false,
         false,
-        idSecret, under);
+        idSecret,
+        under);
   }
 
   /**
@@ -236,7 +265,7 @@ public record Role(
             | (provisional ? PROVISIONAL : 0)
             | (followsNoRead ? FOLLOWS_NO_READ : 0)
             | (idSecret != 0 ? HAS_ID_SECRET : 0)
- | (hasAncestry() ? IS_UNDER : 0));
+            | (hasAncestry() ? IS_UNDER : 0));
     if (home != 0) {
       out.varint(home);
     }
@@ -272,6 +301,6 @@ public record Role(
         (flags & PROVISIONAL) != 0,
         (flags & FOLLOWS_NO_READ) != 0,
         (flags & HAS_ID_SECRET) != 0 ? in.int64() : 0,
- (flags & IS_UNDER) != 0 ? in.text() : "");
+        (flags & IS_UNDER) != 0 ? in.text() : "");
   }
 }

@@ -27,7 +27,8 @@ public record Shape(
    * Where in the application's code an event happened, as {@code File.scala:41}.
    *
    * @param lines if exact, its own, and then any that has called the helper in which that is
-   * @param exact false only from older agents, if the lines are those of earlier events of the same kind and class
+   * @param exact false only from older agents, if the lines are those of earlier events of the same
+   *     kind and class
    */
   public record Source(List<String> lines, boolean exact) {
     public static final Source UNKNOWN = new Source(List.of(), false);

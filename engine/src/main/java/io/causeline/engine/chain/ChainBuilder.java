@@ -635,8 +635,11 @@ public final class ChainBuilder {
   /** A record of an older agent may have only the lines of other events, which are left out. */
   private static Event located(Event event, Vertex record) {
     Shape shape = record.type.shape;
-    List<String> lines = shape != null && shape.source().exact() ? shape.source().lines() : List.of();
-    return lines.isEmpty() ? event : event.from(lines.get(0), lines.size() > 1 ? lines.get(1) : null);
+    List<String> lines =
+        shape != null && shape.source().exact() ? shape.source().lines() : List.of();
+    return lines.isEmpty()
+        ? event
+        : event.from(lines.get(0), lines.size() > 1 ? lines.get(1) : null);
   }
 
   private static @Nullable Trace traceOf(RecordType type, @Nullable Object[] values) {

@@ -186,7 +186,9 @@ public final class Vertex {
       Values.skip(in);
     }
     Object ancestry = in.remaining() > 0 ? Values.read(in) : Values.UNREADABLE;
-    return ancestry == Values.UNREADABLE ? null : type.role.under() + "/" + ancestry + "/" + actorId();
+    return ancestry == Values.UNREADABLE
+        ? null
+        : type.role.under() + "/" + ancestry + "/" + actorId();
   }
 
   /** The actor's id, and then one value for each field. */

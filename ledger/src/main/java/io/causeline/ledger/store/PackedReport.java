@@ -1,8 +1,6 @@
 package io.causeline.ledger.store;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.report.Trace;
@@ -12,6 +10,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -63,7 +62,11 @@ record PackedReport(
         ChainShape.groupId(report),
         report.clauseFingerprint(),
         report.bindings().values().stream().map(String::valueOf).distinct().toList(),
-        report.events().stream().flatMap(event -> Stream.of(event.actor(), event.path())).filter(Objects::nonNull).distinct().toList(),
+        report.events().stream()
+            .flatMap(event -> Stream.of(event.actor(), event.path()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList(),
         Trace.of(report.events()).stream().map(Trace::id).toList(),
         DeployCounts.partsOf(report),
         !report.pages(),

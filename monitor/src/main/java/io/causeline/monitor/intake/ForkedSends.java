@@ -5,22 +5,27 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredFindings.Group;
 import io.causeline.report.Event;
+import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.outline.Outline;
 import io.causeline.wire.ForkedSend;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Learns from the stored reports which sends have been forks, so that agents can give them their
- * lines. Each such send costs a record, so only the groups that somebody may be working on count.
+ * Learns from the stored reports which sends have been forks, or have had another part in a
+ * verdict, so that agents can give them their lines. Each such send costs a record, so only the
+ * groups that somebody may be working on count.
  */
 final class ForkedSends {
   private static final long LOOK_EVERY_MICROS = 2_000_000;
@@ -84,16 +89,18 @@ final class ForkedSends {
         : stored.report(group.example()).map(ForkedSends::of).orElse(List.of());
   }
 
-  static List<ForkedSend> of(Report report) {
-    List<String> forks =
-        report.events().stream()
-            .map(Event::standing)
-            .filter(Objects::nonNull)
-            .map(standing -> standing.fork())
-            .filter(Objects::nonNull)
-            .toList();
+  /** Also where a receive has a part in the verdict, the line to change is that of its send. */
+  private static List<ForkedSend> of(Report report) {
+    Set<String> wanted = new HashSet<>();
+    Outline.of(report).rows().stream()
+        .filter(row -> !row.parts().isEmpty())
+        .forEach(row -> wanted.add(row.event()));
+    Set<String> marked = Set.copyOf(wanted);
+    report.links().stream()
+        .filter(link -> link.kind() == Link.Kind.MESSAGE && marked.contains(link.to()))
+        .forEach(link -> wanted.add(link.from()));
     return report.events().stream()
-        .filter(event -> forks.contains(event.id()) && event.kind() == Event.Kind.SEND)
+        .filter(event -> wanted.contains(event.id()) && event.kind() == Event.Kind.SEND)
         .map(
             send ->
                 new ForkedSend(

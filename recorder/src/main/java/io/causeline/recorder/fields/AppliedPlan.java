@@ -94,7 +94,7 @@ public final class AppliedPlan {
       boolean maybeSecret,
       boolean kindOpen,
       int home,
- String under) {
+      String under) {
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof RoleKey key
@@ -227,7 +227,9 @@ public final class AppliedPlan {
     List<String> byGlob = type == THREAD ? kindsOfGiver(actor) : kindsByGlob(actor);
     boolean unread = ThreadState.followsNoRead(actor);
     Class<?> keyed = unread ? ThreadState.class : type;
-    RoleKey key = new RoleKey(actor.entityType, keyed, nature, byGlob, maybeSecret, kindOpen, home, actor.under);
+    RoleKey key =
+        new RoleKey(
+            actor.entityType, keyed, nature, byGlob, maybeSecret, kindOpen, home, actor.under);
     Map<RoleKey, RoleReader> known = rolesByClass.get(type);
     Map<RoleKey, RoleReader> roles =
         known != null ? known : rolesByClass.put(type, new ConcurrentHashMap<>());
@@ -330,7 +332,8 @@ public final class AppliedPlan {
             idScheme,
             true,
             key.home())
-        .withIdSecret(idSecret).below(key.under());
+        .withIdSecret(idSecret)
+        .below(key.under());
   }
 
   Shape shapeOf(BuiltIn builtIn) {

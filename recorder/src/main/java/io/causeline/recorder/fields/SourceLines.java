@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An event with a record has its line in that record's shape, which a batch spells out once. A
  * send with no record needs an aside before it. So it gets one only while its line is seldom used,
- * or once a report has shown such a send as a fork. Only for a line that is seldom used is the stack read, to see who has called a helper. See journal/decisions/source-lines.md.
+ * or once a report has shown such a send as a fork. Only for a line that is seldom used is the
+ * stack read, to see who has called a helper. See journal/decisions/source-lines.md.
  *
  * <p>Threads may race here, which at worst makes a reading or an aside more.
  */
