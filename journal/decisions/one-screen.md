@@ -32,3 +32,12 @@ A line that would hide one hop shows it instead.
 
 A link between two rows is the chain's own, or a path with its hidden events. A path that the others imply is left out, so one row leads to another if and only if it does in the chain.
 `OutlineAudit` checks both directions for every report and story that `verify` or the property test reads. Since those chains are short, `OutlineAuditTest` draws 1,500 of up to 500 events.
+
+## Figures
+
+| Reports | Rows before | Rows now |
+|---|---|---|
+| Ditto, 15 reports | 165 to 251 | 15 to 24 |
+| The simulator's 20 rules, 255 reports of one log, replayed by 0.7.0 and now | 25.0 on average, at most 44 | 14.7, at most 24 |
+
+None of the 255 has more rows than before. Three had more lines in all, since a request that had got all the way was followed to its very end. It no longer is.
