@@ -2,7 +2,7 @@
 """What the agent still changes for an application. The argument says which change to look for.
 
 Promise: the monitor never blocks or delays the application (the brief).
-exit: the JVM exits while its monitor is paused, and takes over two seconds with `exit-wait=1`.
+exit: the JVM exits while its monitor is paused, and takes over two seconds. It must run outside a container.
 signal: a supervisor ends the JVM's children first, and one outlives its SIGTERM.
 reply: an allOf that nobody reads keeps an ask's reply alive.
 named-reply: so it does if a rule names that reply's receive.
@@ -32,10 +32,7 @@ RECEIVED = PAID.replace("sends Ack", "receives Ack")
 
 with Run("Guest", RECEIVED if sys.argv[1] == "named-reply" else PAID) as run:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    more = ",exit-wait=1" * (sys.argv[1] == "exit")
-    command = [
-        it + more * it.startswith("-javaagent:") for it in map(str, run.command(not CONTROL))
-    ]
+    command = [str(it) for it in run.command(not CONTROL)]
     with subprocess.Popen(command, text=True, **pipes) as app:
         found = next(line for line in app.stdout if line.startswith("kept")) == "kept true\n"
         if sys.argv[1] == "signal":

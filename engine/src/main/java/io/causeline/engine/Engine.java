@@ -315,7 +315,11 @@ public final class Engine {
 
   /** Gives a monitor an empty archive from its next {@link #restart} on. */
   public void loseArchive(int monitor) {
-    monitors.get(monitor).files = new MemoryFiles();
+    replaceArchive(monitor, new MemoryFiles());
+  }
+
+  public void replaceArchive(int monitor, ArchiveFiles files) {
+    monitors.get(monitor).files = files;
   }
 
   /** Lets the monitors work until none has anything to do, and returns what they have found. */

@@ -1,5 +1,11 @@
 package io.causeline.engine;
 
+import io.causeline.engine.archive.MemoryFiles;
+import java.util.zip.ZipEntry;
+import io.causeline.report.Report;
+import io.causeline.wire.CapturePlan;
+import io.causeline.report.StoryQuery;
+import io.causeline.report.Story;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static java.time.Duration.ofMinutes;
@@ -62,6 +68,31 @@ class OldCheckpointsTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
+  /** The last release also left its archives. Only they hold the way from the ack of 5. */
+  @ParameterizedTest(name = "they are kept: {0}")
+  @ValueSource(booleans = {true, false})
+  void itsArchivesAnswerASearchAndAStory(boolean kept) throws IOException {
+    for (int monitor = 0; monitor < 2; monitor++) {
+      scene.engine.replaceArchive(monitor, kept ? archive("0.7.0", monitor) : new MemoryFiles());
+    }
+    upgradeFrom("0.7.0");
+    Instant released = releaseAll();
+    Story story =
+        scene.engine.story(
+            StoryQuery.ofKey("5", "2h"),
+            CapturePlan.EMPTY,
+            all -> new SceneSources(scene, all, size -> {}, 0));
+
+    assertThat(scene.isUnderGap("paid", 5, released)).isEqualTo(!kept);
+    assertThat(story.events().stream().anyMatch(it -> "Ack".equals(it.message()))).isEqualTo(kept);
+    if (kept) {
+      assertThat(reports()).containsExactlyInAnyOrder("paid 8", "paid 9", "confirmed 7", "once 7");
+      assertThat(scene.reports()).allMatch(Report::complete);
+      assertThat(scene.gaps()).isEmpty();
+      assertThat(story.losses()).isEmpty();
+    }
+  }
+
   @Test
   void theOldestCannotShowThatAnOrderIsMissing() throws IOException {
     upgradeFrom("0.2.0");
@@ -102,6 +133,18 @@ class OldCheckpointsTest {
 
   private List<String> reports() {
     return scene.reports().stream().map(it -> it.rule() + " " + it.bindings().get("s")).toList();
+  }
+
+  private static MemoryFiles archive(String release, int monitor) throws IOException {
+    var files = new MemoryFiles();
+    String folder = "archive-" + monitor + "/";
+    try (var zip = new ZipFile("src/test/resources/checkpoints-" + release + ".zip")) {
+      for (ZipEntry file : zip.stream().filter(it -> it.getName().startsWith(folder)).toList()) {
+        byte[] bytes = zip.getInputStream(file).readAllBytes();
+        files.append(file.getName().substring(folder.length()), bytes, bytes.length);
+      }
+    }
+    return files;
   }
 
   private static List<byte[]> stored(String release, int partition) throws IOException {

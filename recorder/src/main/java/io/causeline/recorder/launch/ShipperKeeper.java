@@ -55,6 +55,10 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private final CountDownLatch segmentMade = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
   private final CountDownLatch mayExit = new CountDownLatch(1);
+
+  /** Whether the process goes on after the exit, and so still needs the segment's file. */
+  private volatile boolean leavesItBehind;
+
   private volatile @Nullable Application application;
   private volatile @Nullable SegmentFile file;
   private final AtomicBoolean connected = new AtomicBoolean();
@@ -227,6 +231,8 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
           worked = true;
         } else if (line.equals(Shipper.ALLOW_EXIT)) {
           mayExit.countDown();
+        } else if (line.equals(Shipper.MONITORS_AWAY)) {
+          leaveIfItGoesOn();
         } else if (line.equals(Shipper.SIGNALLED)) {
           // A supervisor that signals the process alone may wait for it to end.
           if (!Departure.mayHaveBegun()) {
@@ -246,6 +252,16 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       follower.unassign();
     }
     return worked;
+  }
+
+  /** An {@code exit-wait} that is given counts in full, for hosts that end with the JVM. */
+  private void leaveIfItGoesOn() {
+    if (mayExit.getCount() > 0
+        && OwnProcess.mayOutliveJvm()
+        && !RecorderConfig.given(options).containsKey("exit-wait")) {
+      leavesItBehind = true;
+      mayExit.countDown();
+    }
   }
 
   private static int exitStatus(Process ending) {
@@ -294,7 +310,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   /**
    * For the JVM's last moment: any other thread that has an event from now on stands still. It
    * waits until the monitors have the last records, since a container ends all its processes with
-   * this one.
+   * this one. Elsewhere it leaves them to the process once the monitors prove to be away.
    */
   @Override
   public void close() {
@@ -310,7 +326,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     Thread.interrupted();
     Application.await(mayExit, deadline);
     // Otherwise the process removes it, or the next agent ships it if a container ends both.
-    if (mayExit.getCount() == 0) {
+    if (mayExit.getCount() == 0 && !leavesItBehind) {
       deleteFile();
     }
   }

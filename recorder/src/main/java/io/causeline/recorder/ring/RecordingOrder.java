@@ -33,6 +33,9 @@ public record RecordingOrder(int number, Node node, CapturePlan plan, long keyPr
     /** Says that an exit need not wait, since no monitor knows the node and none is there. */
     default void allowExit() {}
 
+    /** Says that the last batch is made and spooled, and that no monitor will take it soon. */
+    default void monitorsAreAway() {}
+
     /** For the next sender, since every monitor that was configured may have been replaced. */
     default void membersAre(List<String> members) {}
 

@@ -66,6 +66,9 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   /** The end of the time for closing, which is kept for writing the spool file. */
   private static final long LAST_MOMENT = MILLISECONDS.toNanos(50);
 
+  /** Time to give up a monitor that does not answer, and to be welcomed by the next. */
+  private static final long ONE_FAILOVER = MILLISECONDS.toNanos(1600);
+
   private final Instant startedAt = Instant.now();
   private final RecorderConfig config;
   private final Segment segment;
@@ -118,6 +121,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private @Nullable DeadNode endingPredecessor;
   private boolean saidUnreachable;
   private boolean allowedExit;
+  private boolean saidAway;
 
   /** Whether it has been cut off since it began to close. */
   private boolean outstays;
@@ -228,6 +232,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       endingPredecessor = null;
     }
     if (deadline != null) {
+      tellIfMonitorsAreAway(now);
       boolean standsIn = deadNodes.goOnTelling();
       boolean finished = uplink.finished() && endingPredecessor == null && !standsIn;
       if (finished || givesUp() || now - (deadline - LAST_MOMENT) >= 0) {
@@ -253,6 +258,20 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     if (exiting && !allowedExit) {
       allowedExit = true;
       application.allowExit();
+    }
+  }
+
+  private void tellIfMonitorsAreAway(long now) {
+    boolean away =
+        !uplink.isConnected()
+            && !uplink.finished()
+            && (uplink.allFailed() || now - closingSince >= ONE_FAILOVER);
+    if (away && !saidAway && (encoder == null || goodbye != null)) {
+      saidAway = true;
+      if (folder != null) {
+        folder.keep(spool, uplink.acked(), false);
+      }
+      application.monitorsAreAway();
     }
   }
 

@@ -41,6 +41,7 @@ public final class Shipper {
   public static final String MEMBERS = "members ";
   public static final String FORKS = "forks ";
   public static final String ALLOW_EXIT = "allow exit";
+  public static final String MONITORS_AWAY = "monitors away";
   public static final String SIGNALLED = "signalled";
   public static final int EXIT_SHORT_OF_MEMORY = 75;
 
@@ -134,6 +135,11 @@ public final class Shipper {
     @Override
     public void allowExit() {
       System.out.println(ALLOW_EXIT);
+    }
+
+    @Override
+    public void monitorsAreAway() {
+      System.out.println(MONITORS_AWAY);
     }
 
     /** The application has ended already, or will see that this process has. */

@@ -1,5 +1,6 @@
 package io.causeline.recorder.launch;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.ActorState;
@@ -274,6 +275,24 @@ class ShipperTest {
     assertThat(awaitGoodbye(1).clean()).isTrue();
     Await.until("it has ended", () -> !shipper.isAlive());
     assertThat(cluster.transcriptOf(1).entries()).hasSize(2 * STEPS);
+  }
+
+  @Test
+  void anExitLeavesItsRecordsToAProcessThatOutlivesIt() throws IOException {
+    assumeTrue(OwnProcess.mayOutliveJvm());
+    Recorder recorder = connected(options, CLASSES);
+    ProcessHandle shipper = shipper();
+    monitor.fault = MockMonitor.Fault.PAUSED;
+    steps(recorder, actor);
+    long began = System.nanoTime();
+    recorder.close();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(RecorderConfig.EXIT_WAIT);
+    assertThat(fileOf(shipper)).exists();
+    monitor.fault = MockMonitor.Fault.NONE;
+    assertThat(awaitGoodbye(1).clean()).isTrue();
+    assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
+    Await.until("it has ended", () -> !shipper.isAlive());
   }
 
   @Test
