@@ -10,6 +10,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
+import io.causeline.report.NodeState.Status;
 import io.causeline.report.Story;
 import io.causeline.report.Story.Outcome;
 import io.causeline.report.Story.Verdict;
@@ -232,6 +233,20 @@ class StoryTest {
     Story story = tell(SEVEN);
     assertThat(story.matches()).hasSize(2);
     assertThat(story.losses()).extracting(Story.Loss::nodes).containsExactly(List.of("west"));
+  }
+
+  @Test
+  void soIsOneWhoseClockWasWrongAsItCameBackFromASilence() {
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(10));
+    Instant woke = scene.now();
+    scene.west.statesClockError(ofSeconds(10));
+    scene.pass(ofSeconds(2));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(12));
+
+    assertThat(tell(SEVEN).losses())
+        .anyMatch(loss -> loss.reason().contains("clock") && !loss.to().isBefore(woke));
   }
 
   @Test

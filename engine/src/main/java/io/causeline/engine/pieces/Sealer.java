@@ -137,6 +137,14 @@ public final class Sealer {
     return header.clockErrorMicros() > Timing.CLOCK_ERROR_MAX;
   }
 
+  /** What a {@linkplain #isMisdated misdated} batch loses. */
+  public static Notice.Loss lossOf(BatchHeader misdated) {
+    long end = Math.max(misdated.since(), Math.max(misdated.watermark(), misdated.latest()));
+    String reason = "its clock may be wrong by " + misdated.clockErrorMicros() / 1_000 + " ms";
+    return new Notice.Loss(
+        misdated.since(), end, Notice.Scope.ALL, LossCause.of(LossCause.Kind.CLOCK_WRONG, reason));
+  }
+
   private static Announcement absence(BatchHeader header, long slice) {
     long from = Math.max(Slices.firstMicro(slice), header.latestEarlier());
     return Announcement.of(Announcement.Kind.ABSENT, header.node(), from, from);

@@ -1,8 +1,8 @@
 package io.causeline.recorder.launch;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the agent's process from the application's own children. */

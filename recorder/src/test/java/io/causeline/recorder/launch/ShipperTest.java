@@ -1,7 +1,7 @@
 package io.causeline.recorder.launch;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Await;

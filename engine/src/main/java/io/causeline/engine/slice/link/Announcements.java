@@ -120,14 +120,7 @@ final class Announcements {
     long end = Math.max(header.watermark(), header.latest());
     int error = header.clockErrorMicros();
     if (Sealer.isMisdated(header)) {
-      String reason = "its clock may be wrong by " + error / 1_000 + " ms";
-      add(
-          Announcement.of(
-              Announcement.Kind.LOST_EVENTS,
-              node,
-              header.since(),
-              Math.max(header.since(), end),
-              LossCause.of(LossCause.Kind.CLOCK_WRONG, reason)));
+      add(Announcement.of(node, Sealer.lossOf(header)));
     } else {
       clockErrors.mergeInt(node, error, Math::max);
     }

@@ -4,6 +4,7 @@ import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Announcement;
@@ -108,7 +109,23 @@ final class ValueScan {
     slice.foretold().stream()
         .filter(it -> it.kind() != Announcement.Kind.ABSENT)
         .forEach(it -> noteLoss(it.node(), it.from(), it.to(), it.lossCause()));
+    if (extent.slice() <= scan.slices().first()) {
+      noteMisdatedFromBefore(slice);
+    }
     finish(extent.slice(), extent.lastSlice(), lacking, extent.latestEarlier());
+  }
+
+  /** One batch can cover the whole time for which its node's clock stood still. */
+  private void noteMisdatedFromBefore(Sealed first) {
+    for (Announcement word : first.foretold()) {
+      Piece span =
+          word.kind() == Announcement.Kind.ABSENT
+              ? copies.index.spanning(word.node(), first.extent().slice())
+              : null;
+      if (span != null) {
+        noteLosses(span.header());
+      }
+    }
   }
 
   private void readArchived(List<Stored> slices) {
@@ -199,6 +216,11 @@ final class ValueScan {
   }
 
   private void noteLosses(BatchHeader header) {
+    // No gap says so if the node's silence has one for that time.
+    if (Sealer.isMisdated(header)) {
+      Notice.Loss all = Sealer.lossOf(header);
+      noteLoss(header.node(), all.from(), all.to(), all.cause());
+    }
     for (Notice notice : header.notices()) {
       if (notice instanceof Notice.Loss loss) {
         noteLoss(header.node(), loss.from(), loss.to(), loss.cause());
