@@ -12,7 +12,11 @@ import io.causeline.report.Cause;
 import io.causeline.rules.RuleException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cold monitor takes its slices in time, but each round of a search is slow. */
 class SlowRoundsTest {
@@ -34,8 +38,29 @@ class SlowRoundsTest {
     assertThat(releasesAfterHops(25).gaps()).anyMatch(gap -> gap.cause() == Cause.COSTLY_RULE);
   }
 
-  /** Each hop lies in a slice of its own, and so costs its chain a round of 200 ms. */
+  @ParameterizedTest(name = "{0} s of replay, {1} s ago")
+  @CsvSource({"4, 2, false", "4, 40, true", "0, 2, true"})
+  void itDoesNotJustAfterAFailure(int replayed, int since, boolean givesWay) throws RuleException {
+    Scene scene =
+        releasesAfterHops(
+            25,
+            before -> {
+              before.checkpoint(true);
+              IntStream.range(0, replayed).forEach(second -> before.pass(ofSeconds(1)));
+              before.restartMonitors();
+              IntStream.range(0, since).forEach(second -> before.pass(ofSeconds(1)));
+            });
+
+    assertThat(scene.gaps().stream().anyMatch(gap -> gap.cause() == Cause.COSTLY_RULE))
+        .isEqualTo(givesWay);
+  }
+
   private static Scene releasesAfterHops(int hops) throws RuleException {
+    return releasesAfterHops(hops, scene -> {});
+  }
+
+  /** Each hop lies in a slice of its own, and so costs its chain a round of 200 ms. */
+  private static Scene releasesAfterHops(int hops, Consumer<Scene> before) throws RuleException {
     var config = new EngineConfig(256 << 20);
     config.timeIsReal = true;
     long[] micros = {0};
@@ -44,6 +69,7 @@ class SlowRoundsTest {
     for (int second = 0; second < 10; second++) {
       scene.pass(ofSeconds(1));
     }
+    before.accept(scene);
     scene.delayMessages(ofMillis(100));
     List<Sent> flows = new ArrayList<>();
     for (int slice = 0; slice < 120; slice++) {
