@@ -41,6 +41,7 @@ final class ElementScenes(shared: Shared) {
     }
     for ((name, sink) <- gathering; (way, stages) <- beforeEnd) play(s"element-$name-$way")(ends(stages, sink, Elements))
     for ((name, sink) <- concluding; (way, stages) <- beforeEnd) play(s"element-$name-$way")(ends(stages, sink, 5))
+    play("element-failure")(failure())
     play("element-endOfMany")(endOfMany())
     play("element-endOfOwnStage")(endOfOwnStage())
     play("element-endsEarly")(endsEarly())
@@ -96,7 +97,7 @@ final class ElementScenes(shared: Shared) {
     "prefix" -> flow.prefixAndTail(3).map(_._1.flatten),
     "tail" -> flow.prefixAndTail(3).flatMapConcat(_._2),
     "fold" -> flow.fold(Seq.empty[Note])(_ ++ _),
-    "foldByKey" -> flow.groupBy(4, number(_) % 4, allowClosedSubstreamRecreation = false).take(2).reduce(_ ++ _).mergeSubstreams.filter(_.size == 2),
+    "foldByKey" -> flow.groupBy(Elements, number(_) % 4).take(2).reduce(_ ++ _).mergeSubstreams.filter(_.size == 2),
     "groupBy" -> flow.groupBy(4, number(_) % 4).map(identity).mergeSubstreams,
     "groupByAsync" -> flow.groupBy(4, number(_) % 4).mapAsync(1)(later).async.mergeSubstreams,
     "splitWhen" -> flow.splitWhen(number(_) % 3 == 0).concatSubstreams,
@@ -193,6 +194,22 @@ final class ElementScenes(shared: Shared) {
     val (notes, end, after) = ended(flow, Sink.ignore, 40)
     Seq(notes.head, notes.last, end).foreach(Claims.causes(_, after))
     Claims.mayCause(notes(30), after)
+  }
+
+  /** A function's exception is for its element. A future's failure is not followed. */
+  private def failure(): Unit = {
+    def failed(stages: Stages): (Note, Note) = {
+      val heard = new LinkedBlockingQueue[Note]
+      val (queue, result) = Source.queue[Notes](1, OverflowStrategy.fail).via(stages).toMat(Sink.ignore)(Keep.both).run()
+      withNoPast(result.failed.foreach(_ => heard.add(mark())) -> ())
+      (caused(go => queue.offer(Seq(go))), take(heard))
+    }
+    val unrelated = caused(_ => ())
+    val (thrown, after) = failed(flow.map[Notes](_ => throw new IllegalStateException("as planned")).map(identity))
+    Claims.causes(thrown, after)
+    Claims.doesNotCause(unrelated, after)
+    val (awaited, afterFuture) = failed(flow.mapAsync(1)(_ => Future[Notes](throw new IllegalStateException("as planned"))))
+    Claims.mayCause(awaited, afterFuture)
   }
 
   private def endOfOwnStage(): Unit = {

@@ -118,6 +118,22 @@ class StoryTest {
   }
 
   @Test
+  void aPathFindsOneEntitysChildUnlessAnEntityHasThatId() {
+    scene.east.startChild(dock, Manifest.class, "crane").wakes().sends(new Release(7));
+    scene.east.startChild(scene.east.start("Dock", 2), Manifest.class, "crane").wakes();
+    scene.east.start("Dock", "3/crane", 0).wakes();
+    scene.pass(ofSeconds(8));
+
+    for (String path : List.of("Dock/1/crane", "Dock/3/crane")) {
+      Story story = tell(StoryQuery.ofActor(path, "5m"));
+      assertThat(story.events())
+          .filteredOn(event -> story.matches().contains(event.id()))
+          .isNotEmpty()
+          .allMatch(event -> event.who().equals(path));
+    }
+  }
+
+  @Test
   void aStoryWithEventsSaysThatOlderRecordsWereNotSearched() {
     send(new Release(7));
     send(new Release(7));

@@ -11,7 +11,7 @@ import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.ElementCauses;
 import org.jspecify.annotations.Nullable;
 
-/** Carries the causes of a stream's end from stage to stage. Those of a failure are unknown. */
+/** Carries the causes of a stream's end from stage to stage. A failure is such an end. */
 public final class EndHooks {
   private static final String INTERPRETER = "stream.impl.fusing.GraphInterpreter";
 
@@ -29,10 +29,11 @@ public final class EndHooks {
     if ((connection.causelineState() & OUT_CLOSED) == 0
         && connection.causelineDownstream().causelineFollowed() instanceof StreamStage) {
       Object upstream = connection.causelineUpstream().causelineFollowed();
-      connection.causelineEnd(
-          fails
-              ? OF_FAILURE
-              : upstream instanceof StreamStage stage ? stage.causesOfEnd() : upstream);
+      if (upstream instanceof StreamStage stage) {
+        connection.causelineEnd(!fails || stage.failsForInput() ? stage.causesOfEnd() : OF_FAILURE);
+      } else {
+        connection.causelineEnd(upstream);
+      }
     }
   }
 

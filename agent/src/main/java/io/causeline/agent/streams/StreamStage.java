@@ -37,6 +37,9 @@ public final class StreamStage {
   /** Whether the running handler has taken an element from an inlet. */
   private boolean hasGrabbed;
 
+  /** Whether the running handler is for an input's end or failure. */
+  private boolean isOnEnd;
+
   /** Whether it has taken an element from an inlet since it last gave one out. */
   private boolean owesElement;
 
@@ -104,6 +107,7 @@ public final class StreamStage {
   public void enter() {
     brought = null;
     hasGrabbed = false;
+    isOnEnd = false;
     if (actor.enter(this) && result != null) {
       result.forget();
     }
@@ -116,6 +120,7 @@ public final class StreamStage {
       end.keepAlways(untaken);
     }
     end.addInputsEnd(causes);
+    isOnEnd = true;
     if (kind.actsOnEnd()
         || (kind == StageKind.FORWARDS && !StreamSources.hasOutsideSubscriber(logic))) {
       take(causesOfEnd());
@@ -141,6 +146,7 @@ public final class StreamStage {
       enterOnDemand();
       if (event != null && ENDS_SUBSTREAM.get(event.getClass())) {
         end.addInputsEnd(actor.takeArriving());
+        isOnEnd = true;
       }
     }
   }
@@ -243,6 +249,11 @@ public final class StreamStage {
       return actor.both(end.causes(), inHand);
     }
     return isRunning() && end.hasInputEnded() ? end.causes() : UNKNOWN;
+  }
+
+  /** Whether a failure now is for what it has just been given, and not for a timer or a future. */
+  boolean failsForInput() {
+    return isRunning() && (isOnEnd || brought != null || (hasGrabbed && result == null));
   }
 
   /** Notes that it gives out an element, and returns that one's causes. */

@@ -13,7 +13,8 @@ import java.util.Objects;
  * journal/decisions/trace.md.
  *
  * @param field the only field that counts. If empty, all do, and so do actors' ids
- * @param kind if not empty, only the id of an actor of this kind counts
+ * @param kind if not empty, only the id of an actor of this kind counts. With a slash, it is an
+ *     entity's type and then the ancestry of that actor
  * @param from and {@code to} bound the events' clocks
  * @param before only what comes before this place is wanted
  * @param limit it stops after the slice in which it has found more
@@ -56,7 +57,10 @@ public record Scan(
     } else if (place == 0) {
       return field.isEmpty()
           && !ThreadKeys.isOfThread(type)
-          && (kind.isEmpty() || type.role.kind().equals(kind) || type.role.kinds().contains(kind));
+          && (kind.isEmpty()
+              || type.role.kind().equals(kind)
+              || type.role.kinds().contains(kind)
+              || (type.role.hasAncestry() && kind.startsWith(type.role.under() + "/")));
     }
     // A crossing's offset or sequence number is no key.
     return kind.isEmpty()

@@ -45,7 +45,7 @@ public final class Telling {
   public final long to;
 
   private final StoryQuery query;
-  private final Scan scan;
+  private final Scan.Place before;
   private final Plan plan = new Plan();
   private final NodesById roster = new NodesById();
   private final StoryCaveats caveats;
@@ -82,11 +82,8 @@ public final class Telling {
       throw new BadQuery(
           "records have come only up to " + Times.instant(latest) + ", and from is later");
     }
-    scan =
-        scanFor(
-            page == null
-                ? Scan.Place.LAST
-                : new Scan.Place(page.slice(), page.clock(), page.record()));
+    before =
+        page == null ? Scan.Place.LAST : new Scan.Place(page.slice(), page.clock(), page.record());
   }
 
   private static long lengthOf(String since) {
@@ -101,9 +98,9 @@ public final class Telling {
     return time == null ? otherwise : Times.micros(time);
   }
 
-  private Scan scanFor(Scan.Place before) {
+  /** {@code slash} is the place in the query's actor after which its own id or name begins. */
+  private Scan scanFor(int slash) {
     String actor = query.actor();
-    int slash = actor == null ? 0 : actor.indexOf('/');
     return new Scan(
         Objects.requireNonNull(
             Values.normalize(actor == null ? query.key() : actor.substring(slash + 1))),
@@ -116,7 +113,16 @@ public final class Telling {
         query.limit());
   }
 
+  /** An entity's id may have slashes. Only if none has this one is it the path of a descendant. */
   public Story tell(Sources sources) {
+    String actor = Objects.requireNonNullElse(query.actor(), "");
+    Story story = tell(scanFor(actor.indexOf('/')), sources);
+    return story.matches().isEmpty() && actor.indexOf('/') != actor.lastIndexOf('/')
+        ? tell(scanFor(actor.lastIndexOf('/')), sources)
+        : story;
+  }
+
+  private Story tell(Scan scan, Sources sources) {
     Asker asker = new Asker(sources);
     Missing missing = new Missing(roster);
     Matches found = new Matches(asker, scan, missing, plan);

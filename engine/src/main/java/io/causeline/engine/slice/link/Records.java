@@ -256,6 +256,11 @@ public final class Records {
     return valuesOf(position).get(idPlace(position));
   }
 
+  /** Null unless its role has one. */
+  public @Nullable Object ancestry(int position) {
+    return type(position).role.hasAncestry() ? valuesOf(position).get(idPlace(position) - 1) : null;
+  }
+
   public @Nullable Object field(int position, int field) {
     return valuesOf(position).get(fieldsPlace(position) + field);
   }

@@ -194,7 +194,9 @@ final class ValueScan {
     }
     return records.idCode(position) == code
         && scan.counts(type, 0)
-        && Keys.areAlike(records.actorId(position), scan.value());
+        && Keys.areAlike(records.actorId(position), scan.value())
+        && (!scan.kind().contains("/")
+            || scan.kind().equals(type.role.under() + "/" + records.ancestry(position)));
   }
 
   /** One more than a page holds shows that there is another page. */
