@@ -42,6 +42,9 @@ These questions come last. A chain gives up on old records after 48 rounds, and 
 The agent already wrote which end a dead letter had found, for the order. The chain now follows that link, and adds the stop's causes as far as where they join the chain.
 An end that the agent has forgotten is known only by its name's code. Finding it is a search that can exceed a trigger's budget, and so could turn a report into a gap. It is not made.
 
+Three of six kinds of dead letter that we tried have no end (dead-letter-names-nobody): a reply after its ask's time-out, a reply to no sender, and a selection of nobody. The agent now says which, in the place of the thread's name.
+An aside on the letter's strand would have said it too, but `through` would have had to pass one more record, and a flood of dead letters would have had twice as many.
+
 ## Two rare seeds
 
 | Seed | Cause | Fix |

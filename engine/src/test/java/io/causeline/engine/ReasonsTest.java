@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.wire.Undelivered;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
@@ -191,6 +192,24 @@ class ReasonsTest {
     assertThat(marked(report, Outline.Part.END)).containsExactly("Truck/7 STOP null");
     assertThat(why(report)).contains("was meant for Truck 7, which had stopped 2.0 s before.");
     assertThat(Freight.chain(report)).as("why it stopped").contains("Truck/7 RECEIVE String");
+  }
+
+  @Test
+  void aDeadLetterWithNoEndSaysWhatElseItWasMeantFor() throws RuleException {
+    scene = new Scene("rule r { never dead letter Release }");
+    Sent late = release();
+    scene
+        .east
+        .thread("dispatcher")
+        .records(
+            (recorder, context) ->
+                recorder.deadLetter(
+                    context, late.message(), late.id(), late.bits(), () -> {}, Undelivered.ASK));
+
+    assertThat(Outline.of(report()).rows())
+        .last()
+        .extracting(Outline.Row::note)
+        .isEqualTo("meant for an ask that had timed out or been answered");
   }
 
   @Test

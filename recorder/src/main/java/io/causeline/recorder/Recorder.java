@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.causeline.wire.Undelivered;
 import io.causeline.recorder.fields.AppliedPlan;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
@@ -486,9 +487,15 @@ public final class Recorder implements AutoCloseable {
    * @param findGone records on that strand whose end the message has missed, if anybody's
    */
   public void deadLetter(Context context, Object message, long id, long bits, Runnable findGone) {
+    deadLetter(context, message, id, bits, findGone, null);
+  }
+
+  /** The same, for a message that was sent to something other than an actor. */
+  public void deadLetter(
+      Context context, Object message, long id, long bits, Runnable findGone, @Nullable Undelivered to) {
     context.push();
     try {
-      thread(context, ThreadNames.current());
+      thread(context, to == null ? ThreadNames.current() : to.threadName);
       findGone.run();
       Activity activity = context.current();
       recordWriter.record(context, activity, RecordKind.DEAD_LETTER, message, received(id), bits);

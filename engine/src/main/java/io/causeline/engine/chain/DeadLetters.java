@@ -1,5 +1,6 @@
 package io.causeline.engine.chain;
 
+import io.causeline.wire.Undelivered;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
@@ -51,6 +52,24 @@ public final class DeadLetters {
     for (Vertex stop : stops) {
       addEnd(letter, stop, found == 1);
     }
+    if (stops.isEmpty()) {
+      chain.remark(letter.id(), Remark.Kind.MEANT_FOR, withoutEnd(letter.event(), found > 0));
+    }
+  }
+
+  private static String withoutEnd(Event letter, boolean mayHaveEnded) {
+    Undelivered to = Undelivered.named(letter.thread());
+    if (to == null) {
+      return mayHaveEnded
+          ? "meant for an actor that was gone, whose end is not known"
+          : "its recipient did not take it, and no stop is recorded";
+    }
+    return switch (to) {
+      case ASK -> "meant for an ask that had timed out or been answered";
+      case NOBODY -> "sent to no actor, as is a reply to a message with no sender";
+      case FREE_PATH -> "meant for a path at which there was no actor";
+      case DROPPED -> "dropped on its way, as by a full stash or queue";
+    };
   }
 
   private @Nullable Vertex before(long record, Placed letter) {

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.wire.Undelivered;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
@@ -53,7 +54,8 @@ public final class DeadLetters {
               ? null
               : Misses.of(sending, lost, recipient);
       missed = missed != null ? missed : Misses.formerRecipientsOf(sending.traced);
-      record(frame, payload, frame.via instanceof Gone.Stopping owner ? owner : missed);
+      missed = frame.via instanceof Gone.Stopping owner ? owner : missed;
+      record(frame, payload, missed, undelivered(sending, message, recipient));
       frame.via = new Lost(MessageClasses.unwrap(lost));
     } else if (recipient != null) {
       // No rule sees this dead letter, but a listener still learns that the recipient is gone.
@@ -65,11 +67,30 @@ public final class DeadLetters {
     return frame;
   }
 
+  /** Null if the recipient is an actor. */
+  private static @Nullable Undelivered undelivered(
+      Frame sending, Object notice, @Nullable Object recipient) {
+    if (Framework.nameOf(notice.getClass()).equals("actor.Dropped")) {
+      return Undelivered.DROPPED;
+    } else if (sending.replying) {
+      return Undelivered.ASK;
+    } else if (recipient == null) {
+      return null;
+    } else if (Framework.isA(recipient.getClass(), "actor.DeadLetterActorRef")) {
+      return Undelivered.NOBODY;
+    } else if (!Gone.isEmpty(recipient)) {
+      return null;
+    }
+    // An answer from another node finds only its ask's path.
+    Object path = Reflect.call(recipient, "path", "toStringWithoutAddress");
+    return path.toString().startsWith("/temp/") ? Undelivered.ASK : Undelivered.FREE_PATH;
+  }
+
   /** Listeners then receive the dead letter, and so come after all that it does. */
-  private static void record(Frame letter, Object payload, @Nullable Gone missed) {
+  private static void record(Frame letter, Object payload, @Nullable Gone missed, @Nullable Undelivered to) {
     Context context = letter.context;
     Runnable findGone = missed == null ? () -> {} : () -> missed.record(context, true);
-    Node.recorder().deadLetter(context, payload, letter.record, letter.tick, findGone);
+    Node.recorder().deadLetter(context, payload, letter.record, letter.tick, findGone, to);
     letter.causelineCarry(context.stampId(), context.stampBits(), letter.payload);
   }
 
