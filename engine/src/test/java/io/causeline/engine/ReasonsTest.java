@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.wire.Undelivered;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
@@ -16,6 +15,7 @@ import io.causeline.report.Remark;
 import io.causeline.report.Report;
 import io.causeline.report.outline.Outline;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Undelivered;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -222,6 +222,16 @@ class ReasonsTest {
 
     assertThat(marked(report, Outline.Part.END)).containsExactly("Truck/7 STOP null");
     assertThat(why(report)).contains("Truck 7 stopped 1.0 s after the Release");
+  }
+
+  @Test
+  void soIsOneWhoseCallbackSentTheTrigger() throws RuleException {
+    scene = releaseMust("cause Dock sends Confirm(shipment: s)");
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    scene.east.task(dock).sends(new Release(7));
+    dock.wakes().stops();
+
+    assertThat(marked(report(), Outline.Part.END)).containsExactly("Dock/1 STOP null");
   }
 
   @Test

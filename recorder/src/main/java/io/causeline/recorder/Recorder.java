@@ -2,7 +2,6 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.wire.Undelivered;
 import io.causeline.recorder.fields.AppliedPlan;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
@@ -18,6 +17,7 @@ import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Undelivered;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -492,7 +492,12 @@ public final class Recorder implements AutoCloseable {
 
   /** The same, for a message that was sent to something other than an actor. */
   public void deadLetter(
-      Context context, Object message, long id, long bits, Runnable findGone, @Nullable Undelivered to) {
+      Context context,
+      Object message,
+      long id,
+      long bits,
+      Runnable findGone,
+      @Nullable Undelivered to) {
     context.push();
     try {
       thread(context, to == null ? ThreadNames.current() : to.threadName);

@@ -20,6 +20,9 @@ public enum Undelivered {
   }
 
   public static @Nullable Undelivered named(@Nullable String thread) {
-    return Arrays.stream(values()).filter(it -> it.threadName.equals(thread)).findAny().orElse(null);
+    return Arrays.stream(values())
+        .filter(it -> it.threadName.equals(thread))
+        .findAny()
+        .orElse(null);
   }
 }

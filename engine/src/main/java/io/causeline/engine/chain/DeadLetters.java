@@ -1,12 +1,12 @@
 package io.causeline.engine.chain;
 
-import io.causeline.wire.Undelivered;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Remark;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Undelivered;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -12,6 +12,7 @@ import io.causeline.report.Remark;
 import io.causeline.report.Times;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Says why a later event is missing: how far the trigger's request got, and who had stopped. */
 public final class Furthest {
@@ -111,12 +113,7 @@ public final class Furthest {
                 isLast && !isTrouble(end.record)
                     ? " Nothing was seen to come of that in the window."
                     : ""));
-    // A callback is in no actor's order, so its actor's stop follows the step that set it up.
-    Effect step = end;
-    while (step != null && (step.record.onStrand || step.record.actor != end.record.actor)) {
-      step = step.from;
-    }
-    stuck.add(step == null ? end.record : step.record);
+    stuck.add(end.record);
   }
 
   /** Whether a record is an event that the application would know by name. */
@@ -144,11 +141,11 @@ public final class Furthest {
   }
 
   private void addStop(Vertex record) {
-    Vertex stop =
-        record.onStrand ? null : Effects.stopAfter(graph, record, until, STEPS_BEFORE_A_STOP);
+    Vertex step = stepOf(record);
+    Vertex stop = step == null ? null : Effects.stopAfter(graph, step, until, STEPS_BEFORE_A_STOP);
     Event shown = stop == null || stop.type.isUndecided() ? null : chain.event(stop.id);
-    if (stop != null && shown != null) {
-      chain.addSteps(List.of(record, stop), true);
+    if (step != null && stop != null && shown != null) {
+      chain.addSteps(List.of(step, stop), true);
       chain.addNearestCauses(stop.id);
       chain.remark(
           shown.id(),
@@ -167,6 +164,21 @@ public final class Furthest {
           "The node %s had stopped by %s after %s, before the window closed."
               .formatted(node.name(), since(node.since()), Summary.name(trigger)));
     }
+  }
+
+  /** A callback is in no actor's order, so its actor's stop follows the step that set it up. */
+  private @Nullable Vertex stepOf(Vertex record) {
+    if (!record.onStrand) {
+      return record;
+    }
+    Vertex at = record.type.role.nature() == Role.Nature.THREAD ? null : record;
+    for (int left = EFFECTS_MAX; left > 0 && at != null && at.actor == record.actor; left--) {
+      if (at.kind() == RecordKind.STEP) {
+        return chain.holds(ChainBuilder.idOf(at.id, 0)) ? at : null;
+      }
+      at = graph.findForChain(at.type.readsResult() ? at.previous : at.cause, record.clock);
+    }
+    return null;
   }
 
   private String since(long clock) {

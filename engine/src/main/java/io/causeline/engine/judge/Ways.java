@@ -139,9 +139,7 @@ final class Ways {
 
   private static Answer isActor(Vertex record, ActorPattern actor, Trial trial) {
     Object wanted = actor.id() == null ? null : Route.valueOf(actor.id(), trial.bindings);
-    return record.onStrand
-        ? Answer.NO
-        : Route.isActor(record.type.role, record.actorId(), actor, wanted);
+    return Route.isActor(record.type.role, record.actorId(), actor, wanted);
   }
 
   /** The first steps that may be after the trigger. */
@@ -222,7 +220,7 @@ final class Ways {
    * Where any of many actors would do, the way goes on to the first step that the trigger caused.
    */
   private boolean isOf(Vertex record, ActorPattern actor, Trial trial, boolean[] metUnknownId) {
-    Answer among = isActor(record, actor, trial);
+    Answer among = record.onStrand ? Answer.NO : isActor(record, actor, trial);
     metUnknownId[0] |= among == Answer.UNKNOWN;
     if (among == Answer.UNKNOWN && record.type.role.provisional()) {
       key.graph().noteUndecidedInChain(record.clock);

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.wire.Undelivered;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
@@ -14,6 +13,7 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.ThreadNames;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Undelivered;
 import org.jspecify.annotations.Nullable;
 
 /** Records the application's messages that end in dead letters. */
@@ -87,7 +87,8 @@ public final class DeadLetters {
   }
 
   /** Listeners then receive the dead letter, and so come after all that it does. */
-  private static void record(Frame letter, Object payload, @Nullable Gone missed, @Nullable Undelivered to) {
+  private static void record(
+      Frame letter, Object payload, @Nullable Gone missed, @Nullable Undelivered to) {
     Context context = letter.context;
     Runnable findGone = missed == null ? () -> {} : () -> missed.record(context, true);
     Node.recorder().deadLetter(context, payload, letter.record, letter.tick, findGone, to);
