@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * @param reaches by serial, how long after its trigger a rule's violation can be settled
  * @param parts those that are open; rules reach back by different times
  * @param position where the last of them lies in the feed, or lay before it was changed
- * @param incident that of the latest parts; empty before the first
+ * @param incident that of the latest parts; empty before the first, and after a silence
  * @param closedAt when those closed; 0 before the first
  */
 public record Overdue(
@@ -106,12 +106,15 @@ public record Overdue(
 
   private record Blame(String incident, String reason) {}
 
-  /** The wait for a node and the silence that may follow are one incident. */
+  /**
+ * The wait for a node and the silence that may follow are one incident. So are all the waits of a fleet in which some node is always late.
+ */
   private Blame blame(View view, long checked, long now) {
     return view.roster().stream()
         .filter(node -> node.unheardSince() != 0 && node.status() != NodeState.Status.GONE)
         .filter(node -> Math.abs(node.unheardSince() - checked) < WAITS_WITHIN_MICROS)
-        .min(Comparator.comparingLong(NodeState::unheardSince))
+        .filter(node -> node.status() == NodeState.Status.SILENT || !goesOn(now))
+.min(Comparator.comparingLong(NodeState::unheardSince))
         .map(
             node ->
                 new Blame(
@@ -122,8 +125,7 @@ public record Overdue(
 
   private boolean goesOn(long now) {
     return now - closedAt < ONE_INCIDENT_MICROS
-        && !incident.isEmpty()
-        && !incident.startsWith(Gap.DECLARED_LOSS);
+        && !incident.isEmpty();
   }
 
   /** It does not depend on the time, so a part is stored under the id with which it was shown. */

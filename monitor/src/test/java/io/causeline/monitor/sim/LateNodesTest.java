@@ -67,7 +67,17 @@ class LateNodesTest {
   }
 
   @Test
-  void aDeadNodeIsOneIncidentAndMakesNoReportLate() {
+  void theWaitsForOneNodeAfterAnotherAreOneIncident() {
+    for (int node = 0; node < 3; node++) {
+      world.agents.get(node).holdBatchesFor(8_050 * MILLI);
+      pass(11 * SECOND);
+    }
+
+    assertThat(world.ledger.gaps.values()).hasSizeGreaterThan(4).allMatch(Gap::isWithdrawn);
+    assertThat(Incident.of(world.ledger.gaps.values())).hasSize(1);
+  }
+
+  @Test void aDeadNodeIsOneIncidentAndMakesNoReportLate() {
     world.agents.get(0).kill();
     pass(20 * SECOND);
 
