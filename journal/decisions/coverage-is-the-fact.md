@@ -35,6 +35,7 @@ When another pass takes over, late or on another monitor, the gaps that have cha
 Otherwise a partition only fills in its missing word.
 
 An incident's number is the sum of those counts over its rules and seconds, each once. A trigger now counts when it is first flagged. It used to count again with each suspect.
+There is no number for time with unreadable keys, which count in every partition, or with forgotten matches. Two faults that touch the same second of a rule both show its triggers.
 
 ## Traps that were met on paper
 

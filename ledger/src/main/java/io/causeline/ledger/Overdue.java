@@ -107,14 +107,15 @@ public record Overdue(
   private record Blame(String incident, String reason) {}
 
   /**
- * The wait for a node and the silence that may follow are one incident. So are all the waits of a fleet in which some node is always late.
- */
+   * The wait for a node and the silence that may follow are one incident. So are all the waits of a
+   * fleet in which some node is always late.
+   */
   private Blame blame(View view, long checked, long now) {
     return view.roster().stream()
         .filter(node -> node.unheardSince() != 0 && node.status() != NodeState.Status.GONE)
         .filter(node -> Math.abs(node.unheardSince() - checked) < WAITS_WITHIN_MICROS)
         .filter(node -> node.status() == NodeState.Status.SILENT || !goesOn(now))
-.min(Comparator.comparingLong(NodeState::unheardSince))
+        .min(Comparator.comparingLong(NodeState::unheardSince))
         .map(
             node ->
                 new Blame(
@@ -124,8 +125,7 @@ public record Overdue(
   }
 
   private boolean goesOn(long now) {
-    return now - closedAt < ONE_INCIDENT_MICROS
-        && !incident.isEmpty();
+    return now - closedAt < ONE_INCIDENT_MICROS && !incident.isEmpty();
   }
 
   /** It does not depend on the time, so a part is stored under the id with which it was shown. */

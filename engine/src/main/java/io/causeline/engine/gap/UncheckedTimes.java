@@ -31,21 +31,26 @@ public final class UncheckedTimes {
     long earlier;
 
     long earlierThrough;
+
+    /** Up to this time, some were counted in each second and partition that they may lie in. */
+    long roughThrough;
   }
 
   private final Map<String, OfRule> byRule = new HashMap<>();
   private long uncountedThrough;
 
-  /** Each of these triggers may lie anywhere between the two times. */
-  public void add(String rule, long from, long to, long triggers) {
+  /** Each of these triggers may lie anywhere between the two times, or be another partition's. */
+  public void addRoughly(String rule, long from, long to, long triggers) {
     for (long second = from / SECOND; second <= to / SECOND; second++) {
-      add(rule, second, triggers);
+      add(rule, second * SECOND, triggers);
     }
+    OfRule own = byRule.computeIfAbsent(rule, unused -> new OfRule());
+    own.roughThrough = Math.max(own.roughThrough, to);
   }
 
-  private void add(String rule, long second, long triggers) {
+  public void add(String rule, long time, long triggers) {
     OfRule own = byRule.computeIfAbsent(rule, unused -> new OfRule());
-    own.bySecond.merge(second, triggers, Long::sum);
+    own.bySecond.merge(time / SECOND, triggers, Long::sum);
     if (own.bySecond.size() > SECONDS_MAX) {
       Map.Entry<Long, Long> first = own.bySecond.pollFirstEntry();
       own.earlier += first.getValue();
@@ -59,14 +64,14 @@ public final class UncheckedTimes {
       Slot slot =
           word.kind() == Announcement.Kind.UNREADABLE_KEY ? plan.named(word.subject()) : null;
       if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
-        add(slot.check.rule.name(), word.from(), word.to(), word.number());
+        addRoughly(slot.check.rule.name(), word.from(), word.to(), word.number());
       }
     }
   }
 
   /** Says that nobody counted the triggers up to this time. */
   public void beginAfter(long time) {
-    uncountedThrough = time;
+    uncountedThrough = Math.max(uncountedThrough, time);
   }
 
   private boolean hasCountedSince(long time) {
@@ -83,7 +88,13 @@ public final class UncheckedTimes {
           long after = Math.max(time, uncountedThrough);
           rules.put(
               rule,
-              JudgedRule.of(after, own.earlier, own.earlierThrough, own.bySecond, secondsMax));
+              JudgedRule.of(
+                  after,
+                  own.roughThrough,
+                  own.earlier,
+                  own.earlierThrough,
+                  own.bySecond,
+                  secondsMax));
         });
     return rules;
   }
@@ -120,11 +131,12 @@ public final class UncheckedTimes {
         (rule, own) -> {
           out.text(rule).varint(own.earlier).varint(own.earlierThrough).varint(own.bySecond.size());
           own.bySecond.forEach((second, triggers) -> out.varint(second).varint(triggers));
+          out.varint(own.roughThrough);
         });
   }
 
-  /** Replaces all that it holds. */
-  public void read(ByteReader in) {
+  /** Replaces all that it holds. Release 0.7.0 did not say which counts are rough. */
+  public void read(ByteReader in, boolean tellsRough) {
     byRule.clear();
     uncountedThrough = in.varint();
     for (int rules = in.count(); rules > 0; rules--) {
@@ -135,6 +147,8 @@ public final class UncheckedTimes {
       for (int seconds = in.count(); seconds > 0; seconds--) {
         own.bySecond.put(in.varint(), in.varint());
       }
+      own.roughThrough =
+          tellsRough ? in.varint() : (own.bySecond.isEmpty() ? 0 : own.bySecond.lastKey() * SECOND);
     }
   }
 }

@@ -34,13 +34,13 @@ public final class Output {
   public void keepHeld(Undecided earlier) {
     counts.decideUnchecked(earlier.settledAt, earlier.check, Counts.Kind.HELD);
     Unchecked trigger = earlier.trigger;
-    left.add(trigger.rule(), trigger.clock(), trigger.clock(), -1);
+    left.add(trigger.rule(), trigger.clock(), -1);
   }
 
   /** Joins a stretch to an earlier one for the same rules and cause. */
   public void addUnjudged(Unjudged stretch) {
     // A stretch that names its rule has forgotten triggers. The others are losses of the pass.
-    stretch.rules().forEach(rule -> left.add(rule, stretch.from(), stretch.to(), 1));
+    stretch.rules().forEach(rule -> left.addRoughly(rule, stretch.from(), stretch.to(), 1));
     for (int at = 0; at < unjudged.size(); at++) {
       Unjudged known = unjudged.get(at);
       if (known.cause().equals(stretch.cause()) && known.rules().equals(stretch.rules())) {

@@ -583,7 +583,7 @@ final class TriggerLifecycle {
     if (assumes) {
       count(settledAt, check, Counts.Kind.ASSUMED);
     }
-    key.scope.output.broken.add(check.rule.name(), trial.clock, trial.clock, 1);
+    key.scope.output.broken.add(check.rule.name(), trial.clock, 1);
     long code = Keys.combine(Keys.combine(check.code, trial.record), row.key);
     key.scope.output.violated.add(
         new ViolatedTrigger(check.rule.name(), check.countedSince, code, settledAt, assumes));
@@ -668,7 +668,7 @@ final class TriggerLifecycle {
   private void flag(Trial trial, Doubt doubt, @Nullable Report suspect) {
     boolean isFirst = !TriggerState.of(row.use(trial.use)).isUnderGap();
     if (isFirst) {
-      key.scope.output.left.add(trial.check.rule.name(), trial.clock, trial.clock, 1);
+      key.scope.output.left.add(trial.check.rule.name(), trial.clock, 1);
     }
     if (isFirst || suspect != null) {
       Loss culprit = suspicion.culprit(trial, doubt);

@@ -83,6 +83,7 @@ final class Passes {
 
   private static void lackAllBefore(long slice, Pass pass) {
     pass.scope.output.counts.loseEarlierMatches();
+    pass.scope.output.left.beginAfter(Slices.firstMicro(slice) - 1);
     pass.forget(0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
     pass.restorePosition(true);
   }

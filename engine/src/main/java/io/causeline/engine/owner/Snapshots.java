@@ -137,7 +137,7 @@ final class Snapshots {
       if (heads.get(at).format == FORMAT_OF_0_6_0) {
         pass.scope.output.left.beginAfter(latestMet);
       } else {
-        pass.scope.output.left.read(in);
+        pass.scope.output.left.read(in, heads.get(at).format > FORMAT_WITHOUT_DEBTS);
       }
     }
     if (!lost.isEmpty()) {

@@ -93,8 +93,10 @@ final class OverdueWriter {
     }
     head.lateThrough = 0;
     long closedAt = Math.max(now, open.closedAt() + 1);
-    boolean isOfSilence = open.incident().startsWith(Gap.SILENCE) && writing.has(Layout.gap(open.incident()));
-    head.overdue = new Overdue(open.reaches(), List.of(), 0, isOfSilence ? "" : open.incident(), closedAt);
+    boolean isOfSilence =
+        open.incident().startsWith(Gap.SILENCE) && writing.has(Layout.gap(open.incident()));
+    head.overdue =
+        new Overdue(open.reaches(), List.of(), 0, isOfSilence ? "" : open.incident(), closedAt);
   }
 
   /** It keeps those of the rules that are installed, or lately were. */

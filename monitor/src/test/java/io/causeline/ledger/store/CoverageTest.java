@@ -39,6 +39,7 @@ class CoverageTest {
   private long pass = 5;
 
   private long replacesFrom;
+  private long roughThrough;
   private List<Lack> lacks = List.of();
   private Map<Long, Long> left = Map.of();
 
@@ -149,6 +150,10 @@ class CoverageTest {
         all.stream().collect(toMap(it -> it, it -> now * SECOND)),
         all.stream().collect(toMap(it -> it, it -> judged())));
     assertThat(store.archive().leftTriggers().in(incident)).hasValue(3L * Keys.PARTITIONS);
+
+    roughThrough = 2 * SECOND;
+    cover(judged());
+    assertThat(store.archive().leftTriggers().in(incident)).isEmpty();
   }
 
   @Test
@@ -171,7 +176,7 @@ class CoverageTest {
         /* looksAgain= */ true,
         store.view().reviews().statements(),
         now * SECOND,
-        Map.of("r", JudgedRule.of(0, 0, 0, new TreeMap<>(left), 100)),
+        Map.of("r", JudgedRule.of(0, roughThrough, 0, 0, new TreeMap<>(left), 100)),
         lacks);
   }
 

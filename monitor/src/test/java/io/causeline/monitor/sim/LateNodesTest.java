@@ -77,7 +77,8 @@ class LateNodesTest {
     assertThat(Incident.of(world.ledger.gaps.values())).hasSize(1);
   }
 
-  @Test void aDeadNodeIsOneIncidentAndMakesNoReportLate() {
+  @Test
+  void aDeadNodeIsOneIncidentAndMakesNoReportLate() {
     world.agents.get(0).kill();
     pass(20 * SECOND);
 

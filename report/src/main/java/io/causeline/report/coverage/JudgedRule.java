@@ -10,17 +10,20 @@ import java.util.TreeMap;
  * What one partition has made of one rule's triggers.
  *
  * @param after those since this time were judged by the rule's present clauses, and counted
+ * @param roughThrough the counts up to this time may be too high
  * @param earlier how many of those that are left unchecked are no longer told apart by second
  * @param earlierThrough the last second that those may lie in
  * @param seconds for the others: a second's distance from the one before, and then its count
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-public record JudgedRule(long after, long earlier, long earlierThrough, List<Long> seconds) {
+public record JudgedRule(
+    long after, long roughThrough, long earlier, long earlierThrough, List<Long> seconds) {
   public static final long SECOND = 1_000_000;
 
   /** It tells only the latest {@code secondsMax} seconds apart. */
   public static JudgedRule of(
       long after,
+      long roughThrough,
       long earlier,
       long earlierThrough,
       NavigableMap<Long, Long> bySecond,
@@ -37,7 +40,7 @@ public record JudgedRule(long after, long earlier, long earlierThrough, List<Lon
         before = count.getKey();
       }
     }
-    return new JudgedRule(after, earlier, earlierThrough, seconds);
+    return new JudgedRule(after, roughThrough, earlier, earlierThrough, seconds);
   }
 
   /** The triggers that are left unchecked, but for the {@code earlier} ones. */

@@ -45,8 +45,8 @@ public record LeftTriggers(Instant through, Map<String, OfRule> rules) {
         if (rule == null) {
           after = Math.max(after, judged.through());
         } else {
-          long lumped = (rule.earlierThrough() + 1) * JudgedRule.SECOND - 1;
-          after = Math.max(after, Math.max(rule.after(), lumped));
+          long inexact = Math.max(rule.earlierThrough(), rule.roughThrough() / JudgedRule.SECOND);
+          after = Math.max(after, Math.max(rule.after(), (inexact + 1) * JudgedRule.SECOND - 1));
           rule.leftBySecond().forEach((second, left) -> bySecond.merge(second, left, Long::sum));
         }
       }
