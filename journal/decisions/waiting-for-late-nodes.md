@@ -22,6 +22,9 @@ A removal from its cluster ends the wait after 3 s, also as before. A node that 
 
 8.4 s is a node's 8 s, the slice of 0.1 s in which its lateness began, and 0.3 s for its backlog to arrive. That leaves 1.6 s to seal, link, judge and store the oldest slice.
 
+The leader went by confirmed batches, and word of those passes three ticks of 0.1 s. So a node that was 8 s late was given up or not by the ticks' phases, and `LateNodesTest` failed when another change moved them.
+It now also looks at the pieces that it holds itself, and gives a backlog that has arrived a second to be confirmed. A longer wait would have cost every dead node that time.
+
 ## Why the prototype lost suspects
 
 The leader flagged everything at 8.5 s, and stored that time. A partition drops every unchecked trigger that such a time has passed, so that a replay states no old gap again. It dropped the suspects with them.

@@ -88,7 +88,12 @@ public final class Exchange {
     clock = around.clock();
     unheardRaces = new UnheardRaces(around.ledger());
     silence =
-        new Silence(around.ledger(), stages.marks, peers, stages.intake::flagTimeBeforeJoining);
+        new Silence(
+            around.ledger(),
+            stages.marks,
+            peers,
+            node -> stages.store.index().newest(node),
+            stages.intake::flagTimeBeforeJoining);
     unknownClasses = new UnknownClasses(around.ledger(), stages.marks, machine.compilerThread());
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
     unreadJoins = new UnreadJoins(around.ledger());

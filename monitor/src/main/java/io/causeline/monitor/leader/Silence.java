@@ -7,6 +7,7 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.report.NodeState;
+import io.causeline.wire.BatchHeader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which nodes are late, silent, back or exited. Checking waits for a late one, and goes on
@@ -30,12 +33,16 @@ public final class Silence {
   /** No wait for a node makes checking this late, so an outage or an overload has. */
   private static final long FAR_BEHIND_MICROS = Timing.NODE_AWAITED + Timing.AGENT_RESENDS;
 
+  /** A backlog that has arrived gets this long to be confirmed, and the leader to hear of that. */
+  private static final long CONFIRMED_WITHIN_MICROS = Timing.RETRY;
+
   /** A new leader repeats what its predecessor may have left undone in this time. */
   private static final long NEW_MICROS = 6 * Timing.PROMISE;
 
   private final Ledger ledger;
   private final NodeMarks marks;
   private final Peers peers;
+  private final IntFunction<@Nullable BatchHeader> newestHere;
   private final Consumer<NodeState> neverHeard;
   private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Advance> advances = new HashMap<>();
@@ -49,7 +56,13 @@ public final class Silence {
   private record Advance(long watermark, long at) {}
 
   /** {@code neverHeard} is told of a node that falls silent before its first batch. */
-  public Silence(Ledger ledger, NodeMarks marks, Peers peers, Consumer<NodeState> neverHeard) {
+  public Silence(
+      Ledger ledger,
+      NodeMarks marks,
+      Peers peers,
+      IntFunction<@Nullable BatchHeader> newestHere,
+      Consumer<NodeState> neverHeard) {
+    this.newestHere = newestHere;
     this.ledger = ledger;
     this.marks = marks;
     this.peers = peers;
@@ -121,7 +134,7 @@ public final class Silence {
       write(node, ledger.noteLate(node.id(), 0));
     } else if (!mayBlame || (arriving && afterOutage)) {
       // After an outage, which no silence can undo, a node gets the time to send its backlog.
-    } else if (unheardFor > Timing.NODE_AWAITED
+    } else if ((unheardFor > Timing.NODE_AWAITED && !backlogHasArrived(node, unheardFor, now))
         // A node that its cluster has removed, unheard since, gets only the time to change
         // monitors.
         || (unheardFor > Timing.AGENT_RESENDS && !arriving && mark.removedAt() > heard)) {
@@ -133,6 +146,14 @@ public final class Silence {
         && (!node.isLate() || (!arriving && heard > node.lateSince()))) {
       write(node, ledger.noteLate(node.id(), since));
     }
+  }
+
+  /** This monitor holds some of its slices, and so has their pieces before any is confirmed. */
+  private boolean backlogHasArrived(NodeState node, long unheardFor, long now) {
+    BatchHeader newest = newestHere.apply(node.id());
+    return unheardFor < Timing.NODE_AWAITED + CONFIRMED_WITHIN_MICROS
+        && newest != null
+        && now - newest.watermark() < Timing.NODE_SILENT;
   }
 
   /** The node for a container that had ended unheard is gone as it joins, and so never silent. */

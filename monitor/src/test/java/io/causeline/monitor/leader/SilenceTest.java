@@ -65,7 +65,8 @@ class SilenceTest {
   void aRemovedNodeIsSilentAndNotGone(int removedAfterSeconds) {
     FiveMonitors monitors = new FiveMonitors();
     NodeMarks marks = new NodeMarks();
-    Silence silence = new Silence(ledger, marks, monitors.surroundings().peers(), neverHeard -> {});
+    Silence silence =
+        new Silence(ledger, marks, monitors.surroundings().peers(), node -> null, neverHeard -> {});
     int node = store.view().roster().get(0).id();
     now += 20 * SECOND;
     long heard = now;
