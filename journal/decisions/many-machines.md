@@ -73,7 +73,7 @@ We made no run without the agent, so its part in that is unknown. Next time a su
 ## A thousand machines
 
 Ten monitors of 8 cores at d3aa328e took the reference load from 1,000 nodes on 968 machines of one core. The test of the links had left out 21 more.
-Four machines lost their links after that test, and held up the start until we destroyed them. **That fault of the lab is still there.** So four nodes were lost before the first message,
+Four machines lost their links after that test, and held up the start until we destroyed them. [That is mended since](../bugs/tests/machine-holds-up-the-start.md). So four nodes were lost before the first message,
 and the run has no time without a loss. Two monitors were destroyed about 105 and 135 s after the start, ten machines were lost at about 140 s, and the load ended at 200 s.
 Their nodes were declared gone only after that, so the limit on later flows was not tested.
 

@@ -3,14 +3,9 @@ package io.causeline.simulator;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * What one machine found when it tested itself and its links.
@@ -38,7 +33,6 @@ record Fitness(
   static Map<String, String> unfit(Map<String, Fitness> machines) {
     Map<String, String> reasons = new TreeMap<>();
     long[] speeds = machines.values().stream().mapToLong(Fitness::speed).sorted().toArray();
-    Map<String, Set<String>> bad = new TreeMap<>();
     machines.forEach(
         (address, fitness) -> {
           if (!fitness.unreachedMonitors.isEmpty()) {
@@ -47,30 +41,18 @@ record Fitness(
             reasons.put(address, "it has under a third of the median machine's speed");
           }
         });
+    var links = new BadLinks();
     machines.forEach(
         (address, fitness) -> {
           for (String other : fitness.badLinks) {
             if (machines.containsKey(other)
                 && !reasons.containsKey(other)
                 && !reasons.containsKey(address)) {
-              bad.computeIfAbsent(address, first -> new TreeSet<>()).add(other);
-              bad.computeIfAbsent(other, first -> new TreeSet<>()).add(address);
+              links.add(address, other);
             }
           }
         });
-    // One sick machine spoils many links, so the one with the most goes first.
-    while (!bad.isEmpty()) {
-      String worst =
-          Collections.max(
-              bad.keySet(),
-              Comparator.comparingInt(address -> bad.getOrDefault(address, Set.of()).size()));
-      Set<String> others = Objects.requireNonNull(bad.remove(worst));
-      reasons.put(
-          worst,
-          others.size() + " of its links failed, such as that to " + others.iterator().next());
-      bad.values().forEach(links -> links.remove(worst));
-      bad.values().removeIf(Set::isEmpty);
-    }
+    reasons.putAll(links.culprits());
     return reasons;
   }
 }

@@ -4,7 +4,6 @@ import io.causeline.workload.World;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
@@ -106,7 +105,7 @@ final class FitnessProbe implements AutoCloseable {
       if (bytes > 0) {
         // A write has no time limit of its own.
         CompletableFuture.delayedExecutor(LINK_MILLIS_MAX, TimeUnit.MILLISECONDS, answering)
-            .execute(() -> abort(socket));
+            .execute(() -> FleetProtocol.abort(socket));
         new DataOutputStream(socket.getOutputStream()).writeInt(bytes);
         send(socket, bytes);
         receive(socket, bytes);
@@ -152,14 +151,6 @@ final class FitnessProbe implements AutoCloseable {
     var in = new DataInputStream(socket.getInputStream());
     for (int left = bytes; left > 0; left -= block.length) {
       in.readFully(block, 0, Math.min(left, block.length));
-    }
-  }
-
-  private static void abort(Socket socket) {
-    try {
-      socket.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -12,6 +12,9 @@ public interface Fleet {
         public void ship(int node, TruthLog log) {}
 
         @Override
+        public void misses(List<Integer> places) {}
+
+        @Override
         public void started() {}
 
         @Override
@@ -22,6 +25,9 @@ public interface Fleet {
 
   /** Copies a node's log to the collector from now on, as it grows. */
   void ship(int node, TruthLog log);
+
+  /** These have not answered for long. They, or this machine, will be counted as lost. */
+  void misses(List<Integer> places);
 
   /** The load begins. From now on a short silence means that this machine is lost. */
   void started();

@@ -21,10 +21,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leads a run on many machines. It has them test their links, leaves out those that are unfit,
- * stores their logs as they grow, and tells the others when one vanishes.
+ * stores their logs as they grow, and tells the others when one vanishes. One that holds up the
+ * start is dropped, as if it had vanished.
  */
 public final class FleetCollector {
   /** The roll is closed when no further machine has come for this long. */
@@ -36,6 +38,9 @@ public final class FleetCollector {
   /** While every machine opens all its links at once, a network can stall for longer. */
   private static final int STARTING_SILENCE_MILLIS_MAX = 45_000;
 
+  /** The machines begin to wait at about the same time, so their complaints come together. */
+  private static final int COMPLAINTS_MILLIS = 3_000;
+
   private static final long SLOW_LINK_MILLIS = 2_000;
   private static final double TAKING_PART_SHARE_MIN = 0.75;
 
@@ -44,6 +49,7 @@ public final class FleetCollector {
   private final ExecutorService threads = Executors.newCachedThreadPool(FleetProtocol::daemon);
   private final Map<String, Machine> machines = new ConcurrentSkipListMap<>();
   private final AtomicBoolean loadStarted = new AtomicBoolean();
+  private @Nullable BadLinks complaints;
 
   private record Machine(Socket socket, DataInputStream in, DataOutputStream out) {}
 
@@ -141,7 +147,7 @@ public final class FleetCollector {
     var lost = new AtomicInteger();
     onEach(
         chosen,
-        (address, machine) -> storeLogs(machine),
+        this::storeLogs,
         (address, failure) -> {
           lost.incrementAndGet();
           lines.accept("Lost " + address + ", and the end of its logs: " + failure);
@@ -154,7 +160,7 @@ public final class FleetCollector {
     lines.accept("The logs are here, so the simulators' machines are no longer needed");
   }
 
-  private void storeLogs(Machine machine) throws IOException {
+  private void storeLogs(String address, Machine machine) throws IOException {
     try (Socket socket = machine.socket;
         var logs = new ArrivingLogs(folder)) {
       socket.setSoTimeout(STARTING_SILENCE_MILLIS_MAX);
@@ -166,6 +172,8 @@ public final class FleetCollector {
           if (!loadStarted.getAndSet(true)) {
             lines.accept("The load has started");
           }
+        } else if (type == FleetProtocol.MISSES) {
+          hear(address, FleetProtocol.readTexts(machine.in));
         } else if (type == FleetProtocol.LOG) {
           int node = machine.in.readInt();
           byte[] piece =
@@ -177,6 +185,31 @@ public final class FleetCollector {
       logs.markWhole();
       tell(machine, FleetProtocol.STORED);
     }
+  }
+
+  private synchronized void hear(String complainer, List<String> missed) {
+    if (complaints == null) {
+      complaints = new BadLinks();
+      CompletableFuture.delayedExecutor(COMPLAINTS_MILLIS, TimeUnit.MILLISECONDS, threads)
+          .execute(this::dropCulprits);
+    }
+    for (String other : missed) {
+      complaints.add(complainer, other);
+    }
+  }
+
+  /** If too many are to blame, the whole network has stalled, and the machines wait on. */
+  private synchronized void dropCulprits() {
+    Map<String, String> culprits = Objects.requireNonNull(complaints).culprits();
+    complaints = null;
+    if (loadStarted.get() || culprits.size() > (1 - TAKING_PART_SHARE_MIN) * machines.size()) {
+      return;
+    }
+    culprits.forEach(
+        (address, reason) -> {
+          lines.accept("Dropped " + address + ", which holds up the start: " + reason);
+          FleetProtocol.abort(Objects.requireNonNull(machines.get(address)).socket);
+        });
   }
 
   private static void tell(Machine machine, int news) {

@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A simulator's machine, as it deals with the {@link FleetCollector}. */
@@ -34,6 +36,7 @@ public final class FleetMember implements Fleet, AutoCloseable {
   private final List<String> machines;
   private final Map<Integer, TruthLog> logs = new ConcurrentHashMap<>();
   private final List<Integer> lost = new CopyOnWriteArrayList<>();
+  private final Queue<List<String>> complaints = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> stored = new CompletableFuture<>();
   private volatile boolean running;
   private volatile boolean ending;
@@ -76,6 +79,11 @@ public final class FleetMember implements Fleet, AutoCloseable {
   @Override
   public void ship(int node, TruthLog log) {
     logs.put(node, log);
+  }
+
+  @Override
+  public void misses(List<Integer> places) {
+    complaints.add(places.stream().map(machines::get).toList());
   }
 
   @Override
@@ -134,6 +142,10 @@ public final class FleetMember implements Fleet, AutoCloseable {
           long size = log.getValue().size();
           send(log.getKey(), shipped.getOrDefault(log.getKey(), 0L), size, buffer);
           shipped.put(log.getKey(), size);
+        }
+        for (List<String> missed = complaints.poll(); missed != null; missed = complaints.poll()) {
+          out.writeByte(FleetProtocol.MISSES);
+          FleetProtocol.writeTexts(out, missed);
         }
         out.writeByte(
             last ? FleetProtocol.END : running ? FleetProtocol.RUNNING : FleetProtocol.BEAT);

@@ -5,6 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -19,16 +20,18 @@ import java.util.List;
  * collector  the addresses of all that came
  * machine    its {@link Fitness}
  * collector  the addresses of those that take part, and why this one does not
- * machine    any number of LOG (node, length, bytes), BEAT and RUNNING, and then END
+ * machine    any number of LOG (node, length, bytes), BEAT, MISSES (addresses) and RUNNING,
+ *            and then END
  * collector  the place of each machine that is lost, and then STORED
  * </pre>
  */
 final class FleetProtocol {
-  static final int VERSION = 0x434c4602;
+  static final int VERSION = 0x434c4603;
   static final byte LOG = 0;
   static final byte BEAT = 1;
   static final byte END = 2;
   static final byte RUNNING = 3;
+  static final byte MISSES = 4;
   static final int STORED = -1;
   static final int LOG_BYTES_MAX = 1 << 20;
 
@@ -60,6 +63,14 @@ final class FleetProtocol {
   static InetSocketAddress resolve(String hostAndPort) {
     URI uri = URI.create("tcp://" + hostAndPort);
     return new InetSocketAddress(uri.getHost(), uri.getPort());
+  }
+
+  static void abort(Socket socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static Thread daemon(Runnable task) {

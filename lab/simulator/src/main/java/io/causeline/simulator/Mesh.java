@@ -122,6 +122,14 @@ final class Mesh implements AutoCloseable {
     return Objects.requireNonNullElse(peers.get(process).monitorIds, new int[0]);
   }
 
+  /** The places of the processes that have not answered. */
+  List<Integer> unanswered() {
+    return IntStream.range(0, peers.size())
+        .filter(process -> !peers.get(process).hasAnswered())
+        .boxed()
+        .toList();
+  }
+
   /** Those that have not answered, or else those that still wait for another. */
   List<InetSocketAddress> awaited() {
     return IntStream.range(0, peers.size())

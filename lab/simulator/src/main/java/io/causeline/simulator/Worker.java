@@ -174,8 +174,10 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     noteIds(self, nodes.stream().mapToInt(node -> node.recorder().nodeId()).toArray());
     int ofProcess = siblings.awaitAll(nodes.get(0).recorder().nodeId());
     long deadline = System.nanoTime() + Simulation.START_LIMIT.toNanos();
+    var stall = new Stall(host.fleet()::misses);
     while (!mesh.connect()) {
       dropLostProcesses();
+      stall.note(mesh.unanswered(), System.nanoTime());
       if (System.nanoTime() - deadline > 0) {
         throw new IOException("these simulators did not answer: " + mesh.awaited());
       }
