@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The links that machines have complained of, and which machines to leave out to be rid of them. */
+/**
+ * The links that machines have complained of, and which machines to leave out to be rid of them.
+ */
 final class BadLinks {
   private final Map<String, Set<String>> ends = new TreeMap<>();
   private final Map<String, Integer> complaintsOf = new HashMap<>();

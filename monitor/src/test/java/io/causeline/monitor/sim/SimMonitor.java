@@ -266,19 +266,12 @@ final class SimMonitor {
 
     private void send(String to, Topic topic, byte[] body) {
       Jvm receiver = world.monitor(to).process;
-      // A simulated agent pings only once, as it starts. That draws nothing from a seed's dice.
-      boolean isOfTime = topic == Topic.TIME_ASKED || topic == Topic.TIME_TOLD;
       if (receiver == null
           || !isAlive()
           || !world.reaches(name, to)
           || world.monitor(to).deafToPeers
           || world.lostTopics.contains(topic)
-          || (!isOfTime && world.dice.chance(world.lossRate))) {
-        return;
-      }
-      if (isOfTime) {
-        timeline.at(
-            timeline.now(), () -> receiver.run(() -> receiver.stages.received(name, topic, body)));
+          || world.dice.chance(world.lossRate)) {
         return;
       }
       // A paused receiver's socket fills up, and then all but heartbeats are dropped.

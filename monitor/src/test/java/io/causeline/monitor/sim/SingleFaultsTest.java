@@ -17,7 +17,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that chance would seldom draw, each in a healthy cluster, with the oracle watching. */
 class SingleFaultsTest {
-  private final World world = new World(Long.getLong("seed", 1));
+  private final World world = new World(1);
   private final Faults faults = new Faults(world);
   private boolean booking = true;
 
@@ -193,7 +192,7 @@ class SingleFaultsTest {
       default -> world.agents.get(0).cutOff = true;
     }
     pass(30 * SECOND);
-    Set<String> earlier = Set.copyOf(world.ledger.gaps.keySet());
+    Map<String, Gap> earlier = Map.copyOf(world.ledger.gaps);
     long passed = world.ledger.checkedThrough();
 
     faults.burst(10 * SECOND);
@@ -202,14 +201,11 @@ class SingleFaultsTest {
     world.agents.get(0).cutOff = false;
     pass(30 * SECOND);
 
-    List<Gap> overdue =
-        earlier.stream()
-            .map(world.ledger.gaps::get)
-            .filter(it -> it.cause() == Cause.BEHIND)
-            .toList();
+    List<Gap> overdue = earlier.values().stream().filter(it -> it.cause() == Cause.BEHIND).toList();
     for (Gap gap : world.ledger.gaps.values()) {
       long from = Times.micros(gap.from());
-      if (from < passed - 3 * SECOND && !earlier.contains(gap.id())) {
+      Gap before = earlier.get(gap.id());
+      if (from < passed - 3 * SECOND && (before == null || gap.from().isBefore(before.from()))) {
         assertThat(overdue)
             .filteredOn(it -> Oracle.spans(it, from) && Oracle.spans(it, passed - 3 * SECOND))
             .flatMap(Gap::rules)

@@ -45,7 +45,9 @@ final class World {
 
   private final Set<List<String>> cut = new HashSet<>();
 
-  World(long seed) {
+  /** {@code -Dshift=N} gives the tests with fixed seeds other dice. */
+  World(long givenSeed) {
+    long seed = givenSeed + Long.getLong("shift", 0);
     dice = new Dice(seed);
     faultDice = new Dice(~seed);
     storeDice = new Dice(Long.reverse(seed) + 1);
