@@ -8,6 +8,8 @@ import io.causeline.report.Findings;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -72,8 +74,8 @@ public final class Fill {
         ((ObjectNode) event).put("service", "dispatch").put("version", "1." + (DAYS - back.toDays()));
       }
       return Json.MAPPER.treeToValue(json, Report.class);
-    } catch (java.io.IOException e) {
-      throw new java.io.UncheckedIOException(e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -22,6 +22,7 @@ interface ChainEvent {
   to?: string[];
   source?: string;
   caller?: string;
+  remarks?: { kind: string; text: string }[];
   usualSources?: string[];
   trace?: { id: string; span: string; sampled: boolean };
   standing?: {

@@ -101,6 +101,16 @@ export function chainTests(given) {
     await page.close();
   });
 
+  test("an incomplete chain names the row at which it stops, and why", async () => {
+    const remarks = [{ kind: "cut", text: "its causes have expired" }];
+    const events = report(1).events.map((it, at) => (at < 2 ? { ...it, remarks } : it));
+    const answers = { "reports/r1": report(1, { events, complete: false }) };
+    const { page } = await staged(given().page, given().origin, "reports/r1", answers);
+
+    await page.getByText("The chain is incomplete at row 2: its causes have expired.").waitFor();
+    await page.close();
+  });
+
   test("a message that is overtaken arrives below the one that overtook it", async () => {
     const kinds = /** @type {const} */ (["send", "send", "receive", "receive"]);
     const events = kinds.map((kind, at) => ({ ...event(at, ["A/1", "B/1"][at] ?? "C/1"), kind }));

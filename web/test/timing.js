@@ -13,7 +13,9 @@ for (const screen of screens) {
     const page = await browser.newPage();
     const began = performance.now();
     await page.goto(`${root}/#/${screen}`);
-    await page.waitForFunction(() => document.querySelector("main :is(.row, td), #alert:not(:empty)"));
+    await page.waitForFunction(() =>
+      document.querySelector("main :is(.row, td), #alert:not(:empty)"),
+    );
     const failed = (await page.locator("#alert").innerText()) !== "";
     times.push({ ms: Math.round(performance.now() - began), failed });
     await page.close();

@@ -18,7 +18,7 @@ export function drawList(layout, room, actions) {
   /** For each line, how many lines of text come before it. */
   const tops = [0];
   for (const line of layout.lines) {
-    tops.push((tops.at(-1) ?? 0) + ("event" in line && layout.parts(line.event)[0] ? 2 : 1));
+    tops.push((tops.at(-1) ?? 0) + ("event" in line && hasSecondLine(line.event, layout) ? 2 : 1));
   }
   const fitting = Math.floor(room / (tops.at(-1) || 1));
   const height = fitting < LINE_LEAST ? LINE_MOST : Math.min(LINE_MOST, fitting);
@@ -52,8 +52,12 @@ function drawLine(line, layout, news, actions) {
   return drawEvent(line, layout, news, actions);
 }
 
+/** It is for a part in the verdict, or a caveat, and then the line of code too. @param {ChainEvent} event @param {Layout} layout */
+function hasSecondLine(event, layout) {
+  return layout.parts(event).length > 0 || layout.caveat(event) !== "";
+}
+
 /**
- * An event with a part in the verdict has a second line, for that and its line of code.
  * @param {import("./layout.js").EventLine} line @param {Layout} layout
  * @param {(events: ChainEvent[]) => Values} news @param {Actions} actions
  */
@@ -97,10 +101,10 @@ function drawEvent({ event, folded }, layout, news, { selected, select, open }) 
         to,
         html("i", {}, ` ${step}${detail}`),
       ),
-      ...(marked ? [] : remarks),
+      ...(hasSecondLine(event, layout) ? [] : remarks),
       hidden > 0 && html("small", more, `+${hidden}`),
     ),
-    marked && html("div", { class: "remarks" }, ...remarks),
+    hasSecondLine(event, layout) && html("div", { class: "remarks" }, ...remarks),
   );
 }
 

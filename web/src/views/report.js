@@ -164,11 +164,25 @@ function drawHeading({ report, gapId }, exportTrouble) {
         report.hangsOn?.lostFrom &&
           ` The loss${report.hangsOn.node ? ` on ${report.hangsOn.node}` : ""} began at ${utc(report.hangsOn.lostFrom, report.wallClocksAheadMs)} UTC.`,
       ),
-    !report.complete && note("The chain is incomplete: its earliest causes are not known."),
+    !report.complete && note(incomplete(report)),
     report.neverMatched === true &&
       report.matches.length === 0 &&
       note("No event has ever matched ", html("code", {}, report.missing), ". Is it misspelt?"),
   ];
+}
+
+/** A report of a release before 0.8.0 does not say where. @param {Violation} report */
+function incomplete({ events }) {
+  const cuts = events.flatMap(({ remarks = [] }, at) =>
+    remarks.filter(({ kind }) => kind === "cut").map(({ text }) => [text, at + 1]),
+  );
+  // The latest event with each reason is the one that is sure to be shown.
+  const places = Object.entries(Object.fromEntries(cuts)).map(
+    ([text, row]) => `row ${row}: ${text}`,
+  );
+  return places.length > 0
+    ? `The chain is incomplete at ${places.join("; at ")}.`
+    : "The chain is incomplete: its earliest causes are not known.";
 }
 
 /** Why the clause is broken. A later event may have come since. @param {Outlined} report */
@@ -243,11 +257,12 @@ export function drawEvent(event, ...links) {
     html("span", {}, `${name}: ${value(field)}`),
   );
   return section(
-    `${who(event)} ${what(event)}`,
+    event.kind === "dead-letter" && !event.actor ? what(event) : `${who(event)} ${what(event)}`,
     facts({
       Fields: fields.length > 0 && html("code", { class: "list" }, ...fields),
       To: event.to?.join(", "),
       Line: lines(event) && html("code", {}, lines(event)),
+      Remarks: event.remarks?.map(({ text }) => text).join("; "),
       Causes: event.causesCutShort === true && "The earlier ones are not shown",
       Waits: event.waitsLeftOut === true && "Those for other work are not shown",
       Class: event.actorClass && html("code", {}, event.actorClass),

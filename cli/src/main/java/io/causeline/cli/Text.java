@@ -19,6 +19,10 @@ final class Text {
   }
 
   private static String escape(Pattern unsafe, String text) {
+    // The pattern takes twenty times as long as this.
+    if (text.chars().allMatch(it -> it >= ' ' && it <= '~')) {
+      return text;
+    }
     return unsafe
         .matcher(text)
         .replaceAll(

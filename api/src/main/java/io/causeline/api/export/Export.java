@@ -2,6 +2,8 @@ package io.causeline.api.export;
 
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /** The forms in which a report leaves for other tools. */
 public enum Export {
@@ -16,10 +18,18 @@ public enum Export {
   /** Unless it is {@code full}, the chain is folded as for a terminal. JSON never is. */
   public String of(Report report, boolean full) {
     return switch (this) {
-      case JSON -> Json.MAPPER.valueToTree(report).toString();
+      case JSON -> json(report);
       case MERMAID -> Mermaid.of(report, full);
       case OTLP -> Otlp.of(report, full).toString();
     };
+  }
+
+  private static String json(Report report) {
+    try {
+      return Json.MAPPER.writeValueAsString(report);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public String mediaType() {

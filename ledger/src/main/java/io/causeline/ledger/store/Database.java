@@ -29,6 +29,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
@@ -217,6 +218,20 @@ public final class Database implements AutoCloseable {
         while (visit(cursor, prefix, visitor)) {
           cursor.prev();
         }
+      }
+    }
+
+    /** How many keys there are from the first of these, up to the second. It copies none. */
+    long count(String from, String end) {
+      try (Slice bound = new Slice(end.getBytes(UTF_8));
+          ReadOptions bounded = new ReadOptions(asOf).setIterateUpperBound(bound);
+          RocksIterator cursor = db.newIterator(bounded)) {
+        long count = 0;
+        for (cursor.seek(from.getBytes(UTF_8)); cursor.isValid(); cursor.next()) {
+          count++;
+        }
+        perform(cursor::status);
+        return count;
       }
     }
 

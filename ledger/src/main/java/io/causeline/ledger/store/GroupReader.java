@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,9 +11,10 @@ import io.causeline.ledger.store.Layout.StoredGroup;
 import io.causeline.ledger.store.Layout.StoredReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,14 @@ final class GroupReader {
   private final VersionsReader versions;
 
   /** How many fit, and the places of the earliest and the latest. */
-  private record Tally(long count, String first, String last) {}
+  private record Tally(long count, String first, String last) {
+    Tally plus(Tally more) {
+      return new Tally(
+          count + more.count,
+          first.compareTo(more.first) < 0 ? first : more.first,
+          last.compareTo(more.last) > 0 ? last : more.last);
+    }
+  }
 
   GroupReader(Database.Reading reading, SearchIndexes indexes) {
     this.reading = reading;
@@ -65,14 +74,17 @@ final class GroupReader {
       groups.addAll(count(search, place -> suspects.groupOf(Layout.idAt(place)), describe));
     } else {
       for (String id : search.group() != null ? List.of(search.group()) : indexes.groupIds()) {
-        groups.addAll(count(search.inGroup(id), place -> id, describe));
+        if (search.rule() == null || indexes.isOfRule(id, search.rule())) {
+          tally(search, id, null)
+              .ifPresent(it -> groups.add(group(id, describe.apply(id, it.last), it)));
+        }
       }
     }
     return largestFirst(groups);
   }
 
   private static List<Group> largestFirst(List<Group> groups) {
-    groups.sort(Comparator.comparingLong(Group::count).reversed());
+    groups.sort(Comparator.comparingLong(Group::count).reversed().thenComparing(Group::id));
     return groups;
   }
 
@@ -81,13 +93,24 @@ final class GroupReader {
     if (search.rule() != null && !search.rule().equals(stored.rule())) {
       return List.of();
     }
+    return tally(search, id, stored.count()).map(it -> group(id, stored, it)).stream().toList();
+  }
+
+  /**
+   * Of one group, within the search's time. {@code total} is the whole group's count, if that is
+   * known.
+   */
+  private Optional<Tally> tally(ReportSearch search, String id, @Nullable Long total) {
     ReportSearch own = new ReportSearch(null, null, null, id, search.from(), search.to());
-    if (search.from() != null || search.to() != null) {
-      return count(own, place -> id, (same, place) -> stored);
+    List<String> earliest = indexes.places(own.fromTheEarliest(), null, 1);
+    if (earliest.isEmpty()) {
+      return Optional.empty();
     }
-    String first = indexes.places(own.fromTheEarliest(), null, 1).get(0);
+    String first = earliest.get(0);
     String last = indexes.places(own, null, 1).get(0);
-    return List.of(group(id, stored, new Tally(stored.count(), first, last)));
+    boolean isWhole = search.from() == null && search.to() == null;
+    long count = isWhole && total != null ? total : indexes.count(id, first, last);
+    return Optional.of(new Tally(count, first, last));
   }
 
   /** {@code describe} is given a group's id, and the place of its latest member. */
@@ -95,17 +118,38 @@ final class GroupReader {
       ReportSearch search,
       Function<String, String> groupOf,
       BiFunction<String, String, StoredGroup> describe) {
-    Map<String, Tally> tallies = new TreeMap<>();
+    Map<String, Tally> tallies = new HashMap<>();
+    // Probing for the rule at each place would cost more than counting all groups.
+    ReportSearch anyRule =
+        new ReportSearch(
+            null,
+            search.key(),
+            search.actor(),
+            search.group(),
+            search.from(),
+            search.to(),
+            true,
+            search.trace());
     indexes.forEachPlace(
-        search.fromTheEarliest(),
-        place ->
-            tallies.merge(
-                groupOf.apply(place),
-                new Tally(1, place, place),
-                (old, next) -> new Tally(old.count + 1, old.first, next.last)));
+        anyRule,
+        (place, group) -> {
+          if (group.length > 0 || isOfRule(place, search)) {
+            String id = group.length > 0 ? new String(group, UTF_8) : groupOf.apply(place);
+            tallies.merge(id, new Tally(1, place, place), Tally::plus);
+          }
+        });
     List<Group> groups = new ArrayList<>();
-    tallies.forEach((id, tally) -> groups.add(group(id, describe.apply(id, tally.last), tally)));
+    tallies.forEach(
+        (id, tally) -> {
+          if (isOfRule(tally.last, search)) {
+            groups.add(group(id, describe.apply(id, tally.last), tally));
+          }
+        });
     return groups;
+  }
+
+  private boolean isOfRule(String place, ReportSearch search) {
+    return search.rule() == null || indexes.isAtRule(place, search.rule());
   }
 
   private StoredGroup stored(String id) {

@@ -335,11 +335,29 @@ public final class Layout {
   }
 
   static List<String> indexKeys(PackedReport report, String group) {
+    List<String> keys = new ArrayList<>(broadKeys(report, group));
+    keys.addAll(narrowKeys(report));
+    return keys;
+  }
+
+  /**
+   * Since format 12 a key, an actor or a trace has the report's group, so that none need be read to
+   * count them.
+   */
+  static void index(PackedReport report, Database.Writing writing) {
+    broadKeys(report, report.group()).forEach(writing::mark);
+    byte[] group = report.group().getBytes(StandardCharsets.UTF_8);
+    narrowKeys(report).forEach(key -> writing.putBytes(key, group));
+  }
+
+  private static List<String> broadKeys(PackedReport report, String group) {
+    String place = placeOf(report);
+    return List.of(BY_TIME + place, byRule(report.rule()) + place, byGroup(group) + place);
+  }
+
+  private static List<String> narrowKeys(PackedReport report) {
     String place = placeOf(report);
     List<String> keys = new ArrayList<>();
-    keys.add(BY_TIME + place);
-    keys.add(byRule(report.rule()) + place);
-    keys.add(byGroup(group) + place);
     report.keys().forEach(value -> keys.add(byKey(value) + place));
     report.actors().forEach(actor -> keys.add(byActor(actor) + place));
     report.traces().forEach(trace -> keys.add(byTrace(trace) + place));

@@ -193,7 +193,7 @@ final class ReportWriter {
             head.wallClocksAheadMs);
     writing.put(Layout.report(report.id()), stored);
     writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
-    Layout.indexKeys(stored).forEach(writing::mark);
+    Layout.index(report, writing);
     DeployCounts.count(stored, 1, writing);
     head.reportBytes += stored.diskBytes();
   }

@@ -10,15 +10,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the places that fit a search, in the indexes of the reports or of the suspects. */
 final class SearchIndexes {
-  private static final int PLACES_AT_ONCE = 5_000;
   private static final int GROUP_DIGITS = 32;
   private static final int GROUP_DIGITS_LEAST = 6;
 
@@ -38,18 +37,32 @@ final class SearchIndexes {
 
   /** The indexes hold values in their normal form, and a search gives them as the user has them. */
   List<String> places(ReportSearch search, @Nullable String page, int limit) {
-    SoughtKey key = search.key() == null ? null : SoughtKey.of(search.key());
-    String text = key == null ? null : key.text();
-    String number = key == null ? null : key.number();
     Comparator<String> order =
         search.earliestFirst() ? Comparator.naturalOrder() : Comparator.reverseOrder();
     Set<String> places = new TreeSet<>(order);
-    places.addAll(walk(search, text, page, limit, place -> true));
-    if (number != null && !number.equals(text)) {
-      // 1.10 is the number 1.1, but not the text "1.1", which the index spells alike.
-      places.addAll(walk(search, number, page, limit, place -> hasNumber(at(place), number)));
+    for (Spelling spelling : spellings(search)) {
+      List<String> own = new ArrayList<>();
+      walk(search, spelling, page, (place, group) -> own.add(place) && own.size() < limit);
+      places.addAll(own);
     }
     return places.stream().limit(limit).toList();
+  }
+
+  /** One way in which the index may have the search's key. No place fits two. */
+  private record Spelling(@Nullable String key, Predicate<String> fits) {}
+
+  private List<Spelling> spellings(ReportSearch search) {
+    SoughtKey key = search.key() == null ? null : SoughtKey.of(search.key());
+    Spelling asText = new Spelling(key == null ? null : key.text(), place -> true);
+    String number = key == null ? null : key.number();
+    if (key == null || number == null || number.equals(key.text())) {
+      return List.of(asText);
+    }
+    // 1.10 is the number 1.1, but not the text "1.1", which the index spells alike.
+    Predicate<String> onlyAsNumber =
+        place ->
+            !reading.has(space + Layout.byKey(key.text()) + place) && hasNumber(at(place), number);
+    return List.of(asText, new Spelling(number, onlyAsNumber));
   }
 
   /** The same search, with the whole id of the group of which it has the first digits. */
@@ -84,26 +97,52 @@ final class SearchIndexes {
     return ids;
   }
 
-  /** Holds only a page of them at a time. */
-  void forEachPlace(ReportSearch search, Consumer<String> visitor) {
-    String page = null;
-    do {
-      List<String> places = places(search, page, PLACES_AT_ONCE + 1);
-      places.stream().limit(PLACES_AT_ONCE).forEach(visitor);
-      page = places.size() > PLACES_AT_ONCE ? places.get(PLACES_AT_ONCE) : null;
-    } while (page != null);
+  /**
+   * In no order. Each comes with its group's id in bytes if the index has that, and else with none.
+   */
+  void forEachPlace(ReportSearch search, BiConsumer<String, byte[]> visitor) {
+    for (Spelling spelling : spellings(search)) {
+      walk(
+          search.fromTheEarliest(),
+          spelling,
+          null,
+          (place, group) -> {
+            visitor.accept(place, group);
+            return true;
+          });
+    }
+  }
+
+  /** How many of a group's places lie from one of them to another. */
+  long count(String group, String first, String last) {
+    String index = space + Layout.byGroup(group);
+    return reading.count(index + first, index + last) + 1;
+  }
+
+  /** A group has one rule, so any of its members tells. */
+  boolean isOfRule(String group, String rule) {
+    return places(ReportSearch.ALL.inGroup(group), null, 1).stream()
+        .anyMatch(place -> isAtRule(place, rule));
+  }
+
+  boolean isAtRule(String place, String rule) {
+    return reading.has(space + Layout.byRule(rule) + place);
   }
 
   /** Walks the index that is likely to be the shortest, and probes the others. */
-  private List<String> walk(
+  private void walk(
       ReportSearch search,
-      @Nullable String key,
+      Spelling spelling,
       @Nullable String page,
-      int limit,
-      Predicate<String> fits) {
+      BiPredicate<String, byte[]> taker) {
+    if (search.group() != null
+        && search.rule() != null
+        && !isOfRule(search.group(), search.rule())) {
+      return;
+    }
     List<String> indexes = new ArrayList<>();
     Optional.ofNullable(search.trace()).map(Layout::byTrace).ifPresent(indexes::add);
-    Optional.ofNullable(key).map(Layout::byKey).ifPresent(indexes::add);
+    Optional.ofNullable(spelling.key).map(Layout::byKey).ifPresent(indexes::add);
     Optional.ofNullable(search.actor())
         .map(actor -> Layout.byActor(withNormalId(actor)))
         .ifPresent(indexes::add);
@@ -112,17 +151,17 @@ final class SearchIndexes {
     String walked = space + (indexes.isEmpty() ? Layout.BY_TIME : indexes.remove(0));
     String latest = (search.to() == null ? "" : Layout.sortable(search.to())) + Database.LAST;
     String earliest = search.from() == null ? "" : Layout.sortable(search.from());
-    List<String> places = new ArrayList<>();
     BiPredicate<String, byte[]> visitor =
-        (place, none) -> {
+        (place, group) -> {
           if (place.compareTo(earliest) < 0 || place.compareTo(latest) > 0) {
             return false;
           }
-          if (indexes.stream().allMatch(index -> reading.has(space + index + place))
-              && fits.test(place)) {
-            places.add(place);
+          for (String index : indexes) {
+            if (!reading.has(space + index + place)) {
+              return true;
+            }
           }
-          return places.size() < limit;
+          return !spelling.fits.test(place) || taker.test(place, group);
         };
     if (search.earliestFirst()) {
       reading.ascend(
@@ -130,7 +169,6 @@ final class SearchIndexes {
     } else {
       reading.descend(walked, page != null && page.compareTo(latest) < 0 ? page : latest, visitor);
     }
-    return places;
   }
 
   private static String withNormalId(String actor) {

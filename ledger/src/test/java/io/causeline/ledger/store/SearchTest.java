@@ -1,15 +1,19 @@
 package io.causeline.ledger.store;
 
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Samples;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.TestCluster;
 import io.causeline.report.Report;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +73,52 @@ class SearchTest {
       }
       assertThat(ledger.view().storage().deletions().ofLosses()).isZero();
     }
+  }
+
+  @Test
+  void groupsCountExactlyWhatTheSameSearchLists() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
+      cluster.get(0).submit(Samples.reports(1, 200)).get();
+      // Its further keys are rows with no group, as all are in a ledger of an earlier format.
+      List<Report> race = ITEMS.stream().map(SearchTest::raceFor).toList();
+      cluster.get(0).submit(Samples.findings(race, List.of())).get();
+      StoredFindings stored = cluster.get(0).archive().proven();
+      List<String> groups = stored.groups().stream().map(StoredFindings.Group::id).toList();
+      Random random = new Random(1);
+      int found = 0;
+
+      for (int turn = 0; turn < 500; turn++) {
+        var search =
+            new ReportSearch(
+                pick(random, List.of("odd", "even")),
+                pick(random, List.of("7", "8.0", "b")),
+                pick(random, List.of("Dock/D-0", "Dock/D-7")),
+                pick(random, groups),
+                pick(random, List.of(Samples.START.plusMillis(random.nextInt(100)))),
+                pick(random, List.of(Samples.START.plusMillis(random.nextInt(200)))));
+        List<Report> listed = stored.search(search, null, 500).reports();
+        var expected =
+            listed.stream().collect(groupingBy(ChainShape::groupId)).entrySet().stream()
+                .map(it -> summary(it.getKey(), it.getValue()))
+                .toList();
+        found += listed.isEmpty() ? 0 : 1;
+
+        assertThat(stored.groupsOf(search))
+            .as("%s", search)
+            .map(it -> List.<Object>of(it.id(), it.count(), it.first(), it.example()))
+            .containsExactlyInAnyOrderElementsOf(expected);
+      }
+      assertThat(found).isGreaterThan(200);
+    }
+  }
+
+  private static List<Object> summary(String group, List<Report> latestFirst) {
+    Report earliest = latestFirst.get(latestFirst.size() - 1);
+    return List.of(group, (long) latestFirst.size(), earliest.settledAt(), latestFirst.get(0).id());
+  }
+
+  private static <T> @Nullable T pick(Random random, List<T> some) {
+    return random.nextInt(3) == 0 ? some.get(random.nextInt(some.size())) : null;
   }
 
   @Test
