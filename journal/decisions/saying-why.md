@@ -35,6 +35,12 @@ The trigger's effects are followed to the window's end, up to 600 records, and t
 One end would often be a metric's. The cone of effects also holds the later sends of the trigger's own step, and whoever only waited for a result, so those are filtered out.
 "Nothing was seen to come of that" is said only if the cone is whole.
 
+The first version passed every test, and was wrong in three ways on Ditto:
+
+- It took the effects for a tree. A callback follows both its set-up and its result, so an answer that was read passed for a dead end, and the way shown skipped the hops between.
+- It ran on into the next request, which had found a result cached. A callback that other work sets up for a result which is there already is now left out.
+- Healthy Ditto publishes to dead letters where nobody subscribes. Such ends now take two places of the three at most.
+
 These questions come last. A chain gives up on old records after 48 rounds, and what only explains must not use those up. Nothing that explains can make a chain incomplete.
 
 ## Dead letters

@@ -170,6 +170,27 @@ class ReasonsTest {
   }
 
   @Test
+  void anAnswerThatACallbackReadsIsNoEndAndNorIsARequestThatFindsItCached() throws RuleException {
+    scene = releaseMust(CONFIRMED);
+    Entity yard = scene.west.start("Yard", 1).receives(release());
+    Sent lookup = yard.sends(new Lookup());
+    Sent callback = yard.sends(BuiltIn.CALLBACK);
+    Entity cache = scene.west.start("Cache", 1);
+    Sent result = cache.receives(lookup).sends(BuiltIn.COMPLETION);
+    Sent capture = scene.west.task(callback).joins(result).sends(new Capture());
+    scene.west.start("Bank", 1).receives(capture);
+    scene.pass(ofSeconds(1));
+    Sent other = scene.west.start("Desk", 1).wakes().sends(BuiltIn.CALLBACK);
+    Sent found = scene.west.task(other).joins(result).sends(new Found());
+    Sent again = scene.west.start("Clerk", 1).receives(found).sends(BuiltIn.CALLBACK);
+    scene.west.start("Archive", 1).receives(scene.west.task(again).joins(result).sends(new Found()));
+    Report report = report();
+
+    assertThat(marked(report, Outline.Part.FURTHEST)).containsExactly("Bank/1 RECEIVE Capture");
+    assertThat(Freight.chain(report)).contains("Cache/1 RECEIVE Lookup");
+  }
+
+  @Test
   void aRequestThatNobodyReceivedSaysSo() throws RuleException {
     scene = releaseMust(CONFIRMED);
     release();

@@ -62,7 +62,7 @@ public final class DeadLetters {
     if (to == null) {
       return mayHaveEnded
           ? "meant for an actor that was gone, whose end is not known"
-          : "its recipient did not take it, and no stop is recorded";
+          : "no actor's stop explains it";
     }
     return switch (to) {
       case ASK -> "meant for an ask that had timed out or been answered";

@@ -1,5 +1,11 @@
 package io.causeline.engine.chain;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.causeline.engine.order.OwnEffects;
 import io.causeline.engine.order.Effect;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
@@ -41,6 +47,9 @@ public final class Furthest {
   /** The places from which the missing event should have come. */
   private final List<Vertex> stuck = new ArrayList<>();
 
+  /** For each effect, the most of the application's events on a way to it. */
+  private final Map<Effect, Integer> depths = new HashMap<>();
+
   /** {@code until} is when the window closed. */
   public Furthest(Graph graph, ChainBuilder chain, Event trigger, long until) {
     this.graph = graph;
@@ -59,46 +68,69 @@ public final class Furthest {
    * longest. If it has reached an actor that {@code owes} the event, only those from there count.
    */
   public void addBranches(Vertex first, Predicate<Vertex> owes) {
-    Effects.Tree tree = Effects.causedBy(graph, first, until, EFFECTS_MAX);
-    Map<Effect, Integer> depths = new HashMap<>();
-    Set<Effect> leadingOn = new HashSet<>();
+    OwnEffects effects = Effects.causedBy(graph, first, until, EFFECTS_MAX);
     Set<Effect> fromOwing = new HashSet<>();
-    for (Effect effect : tree.effects()) {
-      boolean isOwn = effect.from != null && isApplications(effect.record);
-      depths.put(effect, depths.getOrDefault(effect.from, 0) + (isOwn ? 1 : 0));
-      if (fromOwing.contains(effect.from) || (isOwn && owes.test(effect.record))) {
+    List<Effect> own = new ArrayList<>();
+    for (Effect effect : effects.all()) {
+      boolean isOwn = !effect.from.isEmpty() && isApplications(effect.record);
+      depths.put(effect, depthOf(deepestBefore(effect)) + (isOwn ? 1 : 0));
+      if (effect.from.stream().anyMatch(fromOwing::contains) || (isOwn && owes.test(effect.record))) {
         fromOwing.add(effect);
       }
-      for (Effect at = effect.from; isOwn && at != null && leadingOn.add(at); ) {
-        at = at.from;
+      if (isOwn) {
+        own.add(effect);
       }
     }
+    Set<Effect> leadingOn = leadingTo(own);
+    Comparator<Effect> furthestFirst =
+        Comparator.comparing(this::depthOf).thenComparing(it -> it.record, Vertex.BY_CLOCK).reversed();
     List<Effect> ends =
-        tree.effects().stream()
-            .filter(it -> it.from != null && isApplications(it.record))
-            .filter(it -> isTrouble(it.record) || !leadingOn.contains(it))
-            .filter(it -> isTrouble(it.record) || fromOwing.isEmpty() || fromOwing.contains(it))
-            .sorted(
-                Comparator.comparing((Effect it) -> !isTrouble(it.record))
-                    .thenComparing(it -> -depths.getOrDefault(it, 0))
-                    .thenComparing(it -> it.record, Vertex.BY_CLOCK.reversed()))
+        Stream.concat(
+                own.stream().filter(it -> isTrouble(it.record)).limit(BRANCHES_SHOWN - 1),
+                own.stream()
+                    .filter(it -> !leadingOn.contains(it) && !isTrouble(it.record))
+                    .filter(it -> fromOwing.isEmpty() || fromOwing.contains(it))
+                    .sorted(furthestFirst))
             .limit(BRANCHES_SHOWN)
             .toList();
     for (Effect end : ends) {
-      addBranch(end, !tree.cutShort() && !leadingOn.contains(end));
+      addBranch(end, !effects.isCutShort());
     }
-    if (ends.isEmpty() && !tree.cutShort()) {
+    if (ends.isEmpty() && !effects.isCutShort()) {
       chain.remark(
           trigger.id(),
           Remark.Kind.FURTHEST,
-          first.type.event() == EventKind.SEND && tree.effects().size() == 1
+          first.type.event() == EventKind.SEND && effects.all().size() == 1
               ? "No receive of " + Summary.name(trigger) + " was recorded in the window."
               : "Nothing was seen to come of " + Summary.name(trigger) + " in the window.");
     }
   }
 
+  private int depthOf(@Nullable Effect effect) {
+    return depths.getOrDefault(effect, 0);
+  }
+
+  private @Nullable Effect deepestBefore(Effect effect) {
+    return effect.from.stream().max(Comparator.comparing(this::depthOf)).orElse(null);
+  }
+
+  /** The effects from which another leads to one of these. */
+  private static Set<Effect> leadingTo(List<Effect> ends) {
+    Set<Effect> leading = new HashSet<>();
+    for (Deque<Effect> open = new ArrayDeque<>(ends); !open.isEmpty(); ) {
+      open.pop().from.stream().filter(leading::add).forEach(open::push);
+    }
+    return leading;
+  }
+
+  /** The longest way is taken, since a callback's set-up is a short cut past every hop. */
   private void addBranch(Effect end, boolean isLast) {
-    chain.addPath(end.path());
+    LongArrayList path = new LongArrayList();
+    for (Effect at = end; at != null; at = deepestBefore(at)) {
+      path.add(at.record.id);
+    }
+    LongArrays.reverse(path.elements(), 0, path.size());
+    chain.addPath(path);
     Event shown = chain.event(end.record.id);
     if (shown == null) {
       return;

@@ -10,9 +10,7 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -81,44 +79,12 @@ public final class Effects {
    */
   public record Found(List<Vertex> records, boolean cutShort) {}
 
-  /**
-   * A record, and what it caused. Each comes after the one that it follows from.
-   *
-   * @param cutShort there may be more
-   */
-  public record Tree(List<Effect> effects, boolean cutShort) {}
-
   private Effects() {}
 
   /** As {@link #nearest}, without what only comes after the record. */
-  public static Tree causedBy(Graph graph, Vertex record, long until, int limit) {
+  public static OwnEffects causedBy(Graph graph, Vertex record, long until, int limit) {
     Cone cone = growAcross(graph, record, until, grown -> grown.reached.size() >= limit);
-    Map<Long, Effect> effects = new LinkedHashMap<>();
-    boolean cutShort = mayHaveMore(cone, limit);
-    for (Reached.Visit visit : cone.reached.inOrder.stream().limit(limit).toList()) {
-      Effect from = visit.from == null ? null : effects.get(visit.from.record.id);
-      if (visit.from == null || (from != null && passesCause(from, visit.record))) {
-        // A stream's later steps may hand its element on.
-        cutShort |= visit.record.type.isUndecided() || visit.record.type.hidesCauses();
-        if (visit.from == null || !visit.record.type.isUndecided()) {
-          effects.put(visit.record.id, new Effect(visit.record, from));
-        }
-      }
-    }
-    return new Tree(List.copyOf(effects.values()), cutShort);
-  }
-
-  /** A send causes only its own receives, and a result that is only waited for causes nothing. */
-  private static boolean passesCause(Effect from, Vertex next) {
-    Vertex earlier = from.record;
-    boolean byMessage = next.receivesMessage() && next.cause == earlier.id;
-    if (byMessage && (next.kind() == RecordKind.WAIT || next.type.followsEnd())) {
-      return false;
-    }
-    return from.from != null
-        || earlier.type.causesWhatFollows()
-        || (byMessage && next.causeIndex == 0)
-        || CrossingRecord.isAnyRead(next.type);
+    return new OwnEffects(graph, cone, limit, mayHaveMore(cone, limit));
   }
 
   /** The stop of a record's actor, if that comes within so many steps. */

@@ -41,7 +41,7 @@ final class Choice {
       // A delay is worth seeing, and so is a step with which the chain ends or an actor went on.
       return event.kind() == Event.Kind.SEND
           ? "(timer)".equals(event.message())
-          : event.actor() != null && !event.continuation() && !leadsOn(place);
+          : beginsStep(place) && !leadsOn(place);
     }
     int send = chain.before(place, Link.Kind.MESSAGE);
     return event.kind() != Event.Kind.RECEIVE
@@ -50,6 +50,14 @@ final class Choice {
         // A read shows its position, which its write does not know.
         || (BuiltIns.isCrossing(event) && !event.fields().equals(chain.get(send).fields()))
         || !leadsOn(place);
+  }
+
+  private boolean beginsStep(int receive) {
+    Event event = chain.get(receive);
+    int own = chain.before(receive, Link.Kind.SAME_ACTOR);
+    return event.actor() != null
+        && !event.continuation()
+        && (own == NONE || beginsOtherStep(chain.get(own), event));
   }
 
   /** Whether the chain has something more of the step or the callback that a receive is in. */
