@@ -9,5 +9,6 @@ const browser = await chromium.launch({ executablePath });
 const page = await browser.newPage({ viewport: { width: 1500, height: 900 } });
 await page.goto(address);
 await page.locator("main svg").first().waitFor();
+await page.getByText("Loading…").waitFor({ state: "detached" });
 await page.screenshot({ path, fullPage: true });
 await browser.close();

@@ -183,7 +183,10 @@ class ReasonsTest {
     Sent other = scene.west.start("Desk", 1).wakes().sends(BuiltIn.CALLBACK);
     Sent found = scene.west.task(other).joins(result).sends(new Found());
     Sent again = scene.west.start("Clerk", 1).receives(found).sends(BuiltIn.CALLBACK);
-    scene.west.start("Archive", 1).receives(scene.west.task(again).joins(result).sends(new Found()));
+    scene
+        .west
+        .start("Archive", 1)
+        .receives(scene.west.task(again).joins(result).sends(new Found()));
     Report report = report();
 
     assertThat(marked(report, Outline.Part.FURTHEST)).containsExactly("Bank/1 RECEIVE Capture");

@@ -1,15 +1,10 @@
 package io.causeline.engine.chain;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.causeline.engine.order.OwnEffects;
 import io.causeline.engine.order.Effect;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.NotYet;
+import io.causeline.engine.order.OwnEffects;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
@@ -19,14 +14,19 @@ import io.causeline.report.Times;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says why a later event is missing: how far the trigger's request got, and who had stopped. */
@@ -74,7 +74,8 @@ public final class Furthest {
     for (Effect effect : effects.all()) {
       boolean isOwn = !effect.from.isEmpty() && isApplications(effect.record);
       depths.put(effect, depthOf(deepestBefore(effect)) + (isOwn ? 1 : 0));
-      if (effect.from.stream().anyMatch(fromOwing::contains) || (isOwn && owes.test(effect.record))) {
+      if (effect.from.stream().anyMatch(fromOwing::contains)
+          || (isOwn && owes.test(effect.record))) {
         fromOwing.add(effect);
       }
       if (isOwn) {
@@ -83,7 +84,9 @@ public final class Furthest {
     }
     Set<Effect> leadingOn = leadingTo(own);
     Comparator<Effect> furthestFirst =
-        Comparator.comparing(this::depthOf).thenComparing(it -> it.record, Vertex.BY_CLOCK).reversed();
+        Comparator.comparing(this::depthOf)
+            .thenComparing(it -> it.record, Vertex.BY_CLOCK)
+            .reversed();
     List<Effect> ends =
         Stream.concat(
                 own.stream().filter(it -> isTrouble(it.record)).limit(BRANCHES_SHOWN - 1),
