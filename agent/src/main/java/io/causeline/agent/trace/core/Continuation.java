@@ -4,12 +4,14 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.Authors;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.agent.trace.tasks.AskReply;
 import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Descent;
 import io.causeline.agent.trace.tasks.Folds;
 import io.causeline.agent.trace.tasks.LibraryTasks;
 import io.causeline.agent.trace.tasks.OneThread;
@@ -20,6 +22,7 @@ import io.causeline.agent.trace.tasks.Ticks;
 import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.Privileged;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.Sites;
 import io.causeline.wire.EventKind;
@@ -38,6 +41,10 @@ public final class Continuation {
   /** In place of a function that the callback passes by, and so is not the application's. */
   public static final Object NOT_APPLIED = new Object();
 
+  /** For tests: no continuation passes a stamp on in place of its own record. */
+  private static final boolean RECORDS_ALL =
+      Privileged.get(() -> Boolean.getBoolean("causeline.test.records-all"));
+
   /** How many futures {@link #zipped} has, ahead of their function. */
   private static final int ZIPPED = 2;
 
@@ -45,6 +52,14 @@ public final class Continuation {
 
   /** Null while the frame runs no continuation. */
   private @Nullable SetUp setUp;
+
+  /** The set-up as it was made. An input that descends from it takes its place in the other. */
+  private @Nullable SetUp given;
+
+  /** That of its strand's sends, as of {@link #descentAt}. */
+  private @Nullable Descent descent;
+
+  private long descentAt;
 
   private @Nullable Completion inputs;
   private Object @Nullable [] zipped;
@@ -67,6 +82,9 @@ public final class Continuation {
    * has the same past, and can take the same stamp in place of a record.
    */
   public boolean bare;
+
+  /** The latest record of its strand's beginning, unless that has received a reply. */
+  private long beganWith;
 
   public boolean gaveTask;
 
@@ -106,22 +124,26 @@ public final class Continuation {
 
   /** Enters the run of a callback, which has received these completions. */
   public static Frame begin(
-      SetUp setUp,
+      SetUp given,
       @Nullable Completion received,
       @Nullable Object function,
       @Nullable Object argument) {
+    SetUp setUp = given.latestAmong(received);
     Frame frame = Frames.current().next();
     Continuation run = frame.continuation;
     frame.context.site = setUp.extras == null ? Sites.NONE : setUp.extras.site();
+    run.given = given;
     run.setUp = setUp;
     run.inputs = received;
     run.function = function;
     run.argument = argument;
     run.begunInTick = Ticks.now();
     run.bare =
-        setUp.plain
+        !RECORDS_ALL
+            && setUp.plain
             && setUp.extras == null
-            && (received == null || (received.also == null && setUp.isLike(received)));
+            && setUp.includesAll(received)
+            && (!setUp.standsAlone || !run.isApplications());
     if (run.bare) {
       frame.shareSetUp(setUp);
       frame.push(Mode.STRAND, Relays.NOTHING);
@@ -253,14 +275,14 @@ public final class Continuation {
   private boolean ordersCaller() {
     Frame caller = frame.stack.below(frame);
     return caller.isRecorded()
-        && setUp != null
+        && given != null
         && (caller.mode == Mode.STRAND
             || caller.continuation.function != null
             || frame.stack.followsCallback
             || (caller.traced != null && caller.traced.role == TracedActor.Role.APPLICATION)
-            || ((Frames.isThreads(setUp.turn) == (caller.mode == Mode.THREAD)
+            || ((Frames.isThreads(given.turn) == (caller.mode == Mode.THREAD)
                     || caller.isOnOwnStrand())
-                && setUp.turn == caller.turn()));
+                && given.turn == caller.turn()));
   }
 
   private @Nullable Completion pastForCaller() {
@@ -324,7 +346,7 @@ public final class Continuation {
 
   /** The set-up's send, if a continuation is running. */
   @Nullable Completion giving() {
-    return setUp == null ? null : setUp.completion();
+    return given == null ? null : given.completion();
   }
 
   @Nullable Completion inputs() {
@@ -392,12 +414,12 @@ public final class Continuation {
         return true;
       }
     }
-    return setUp != null && setUp.isLike(send);
+    return setUp != null && setUp.includes(send);
   }
 
   /** Whether this run's own sends come after this one send, and are caused by its causes. */
   public boolean isSetUpAfter(Completion send) {
-    return setUp != null && (open || bare) && setUp.isLike(send);
+    return setUp != null && (open || bare) && setUp.includes(send);
   }
 
   /** The set-up and the inputs, while they are all of this run's past. */
@@ -422,14 +444,65 @@ public final class Continuation {
       recorder.root(context, from.thread, from.kind);
       recorder.strand(context, from.owner, true, from.kind, context.stampId(), context.stampBits());
     }
+    boolean tookReply = false;
     if (zipped == null) {
-      join(inputs);
+      tookReply = join(inputs);
     } else {
       for (int i = 0; i < ZIPPED; i++) {
-        join(Promises.completionOf(zipped[i]));
+        tookReply |= join(Promises.completionOf(zipped[i]));
       }
     }
+    descentAt = context.current().latest;
+    beganWith = tookReply ? Stamp.NONE : descentAt;
     oweNoReply();
+  }
+
+  /**
+   * A {@code through} passes all strands of an actor or none, and so it does those of a request.
+   * Each other strand of a thread stands alone, and a stream is passed element by element.
+   */
+  private static boolean mayDescend(SetUp from) {
+    return !RECORDS_ALL
+        && from.plain
+        && from.turn != 0
+        && (from.isOfRequest
+            || (from.owner instanceof TracedActor actor
+                && actor.role == TracedActor.Role.APPLICATION));
+  }
+
+  /** That of a built-in send which the frame has just made. */
+  public @Nullable Descent descentOf(OwnCarrier sent) {
+    if (bare) {
+      return setUp().descent;
+    } else if (!open
+        || frame.mode != Mode.STRAND
+        || !Stamps.isPlainSend(sent.record, sent.tick)
+        || !mayDescend(setUp())) {
+      return null;
+    }
+    boolean isRequests = setUp().owner == null;
+    if (isRequests && sent.record != descentAt) {
+      // Its later record may be a read, which begins another request.
+      return null;
+    } else if (descent == null) {
+      // A strand belongs to the request that has set it up, whatever it receives.
+      descent = Descent.of(setUp(), isRequests || zipped != null ? null : inputs);
+    } else if (sent.record != descentAt) {
+      descent = descent.after(descentAt);
+    }
+    descentAt = sent.record;
+    return descent;
+  }
+
+  /** The set-up's send, if its strand has recorded no more than that. */
+  public @Nullable Completion onlySetUp() {
+    boolean isAll = isEventless() && zipped == null && setUp().includesAll(inputs);
+    return isAll ? setUp().completion() : null;
+  }
+
+  /** Whether its strand has nothing so far that a rule could name, and has read no crossing. */
+  public boolean isEventless() {
+    return open && beganWith != Stamp.NONE && frame.context.isAt(beganWith);
   }
 
   /** The completion to hand on, if this run only moves a result from one future to the next. */
@@ -476,6 +549,8 @@ public final class Continuation {
   public void clear() {
     if (setUp != null) {
       setUp = null;
+      given = null;
+      descent = null;
       inputs = null;
       zipped = null;
       function = null;
@@ -538,7 +613,9 @@ public final class Continuation {
         && !isApplications();
   }
 
-  private void join(@Nullable Completion completions) {
+  /** Returns whether it has received a reply. */
+  private boolean join(@Nullable Completion completions) {
+    boolean tookReply = false;
     Recorder recorder = Node.recorder();
     Context context = frame.context;
     for (Completion input = completions; input != null; input = input.also) {
@@ -549,12 +626,14 @@ public final class Continuation {
               : isOperators()
                   ? input.messageForRead()
                   : input.isGiven() ? input.messageForCallback() : BuiltIn.COMPLETION;
+      tookReply |= message != BuiltIn.COMPLETION;
       if (!input.hasPast()) {
         recorder.root(context, input.thread, message);
         recorder.join(context, message, context.stampId(), context.stampBits());
-      } else if (!setUp().isLike(input)) {
+      } else if (!setUp().includes(input) && !Objects.requireNonNull(completions).covers(input)) {
         recorder.join(context, message, input.record, input.tick);
       }
     }
+    return tookReply;
   }
 }

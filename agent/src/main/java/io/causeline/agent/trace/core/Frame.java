@@ -429,7 +429,7 @@ public final class Frame extends OwnCarrier {
     }
     OwnCarrier sent = stack.scratch;
     sendBuiltIn(BuiltIn.COMPLETION, sent);
-    return new Completion(sent.record, sent.tick, 0, null, "", null);
+    return new Completion(sent.record, sent.tick, 0, null, "", null, continuation.descentOf(sent));
   }
 
   /** Null unless an application actor is running. */

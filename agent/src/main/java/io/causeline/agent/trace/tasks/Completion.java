@@ -32,6 +32,9 @@ public final class Completion {
 
   public final @Nullable Completion also;
 
+  /** Null unless the send is a strand's, and has no record of its own. */
+  final @Nullable Descent descent;
+
   /** Whether no send in the list has a past. */
   public final boolean pastless;
 
@@ -51,6 +54,18 @@ public final class Completion {
       @Nullable AskReply reply,
       String thread,
       @Nullable Completion also) {
+    this(record, tick, turn, reply, thread, also, null);
+  }
+
+  public Completion(
+      long record,
+      long tick,
+      long turn,
+      @Nullable AskReply reply,
+      String thread,
+      @Nullable Completion also,
+      @Nullable Descent descent) {
+    this.descent = descent;
     this.record = record;
     this.tick = tick;
     this.turn = turn;
@@ -72,7 +87,13 @@ public final class Completion {
   Completion dated() {
     long kept = lacksDate() ? Stamps.dated(record, tick) : record;
     return new Completion(
-        kept, tick, turn, reply, thread, also != null && also.undated ? also.dated() : also);
+        kept,
+        tick,
+        turn,
+        reply,
+        thread,
+        also != null && also.undated ? also.dated() : also,
+        descent);
   }
 
   /** One with a turn stands for a send that this turn has put off. */
@@ -102,7 +123,13 @@ public final class Completion {
     OwnCarrier sent = frame.stack.scratch;
     frame.sendBuiltIn(BuiltIn.COMPLETION, sent);
     return new Completion(
-        Stamps.dated(sent.record, sent.tick), sent.tick, frame.turn(), null, thread, null);
+        Stamps.dated(sent.record, sent.tick),
+        sent.tick,
+        frame.turn(),
+        null,
+        thread,
+        null,
+        frame.continuation.descentOf(sent));
   }
 
   /** Both lists as one. It takes as long as {@code first} is. */
@@ -147,7 +174,7 @@ public final class Completion {
     Completion result = null;
     for (Completion c = sends; c != null; c = c.also) {
       AskReply reply = c.reply == null ? null : change.apply(c.reply);
-      result = new Completion(c.record, c.tick, c.turn, reply, c.thread, result);
+      result = new Completion(c.record, c.tick, c.turn, reply, c.thread, result, c.descent);
     }
     return result;
   }
@@ -157,7 +184,28 @@ public final class Completion {
     if (rest != null && rest.record == record && rest.tick == tick && rest.reply == reply) {
       return rest;
     }
-    return rest == also ? this : new Completion(record, tick, turn, reply, thread, rest);
+    if (rest != null && Descent.covers(rest.descent, this)) {
+      return rest;
+    }
+    Completion others = rest != null && Descent.covers(descent, rest) ? rest.also : rest;
+    return others == also
+        ? this
+        : new Completion(record, tick, turn, reply, thread, others, descent);
+  }
+
+  /** Whether it only names its sender's latest record, and is no event. */
+  boolean isPlain() {
+    return reply == null && Stamps.isPlainSend(record, tick);
+  }
+
+  /** Whether another send of this list makes that one needless. */
+  public boolean covers(Completion send) {
+    for (Completion other = this; other != null; other = other.also) {
+      if (other.record > send.record && Descent.covers(other.descent, send)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The ask's reply that this send is, if that is also the future's value. */

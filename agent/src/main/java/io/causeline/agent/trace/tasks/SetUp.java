@@ -31,6 +31,18 @@ public final class SetUp extends OwnCarrier {
   /** See {@link io.causeline.recorder.Context#followsNoRead}. */
   public final boolean followsNoRead;
 
+  /**
+   * Whether it is surely a request's: a thread's that has read a crossing, or its continuation's.
+   */
+  public final boolean isOfRequest;
+
+  /**
+   * Whether a callback of the application's needs a stamp of its own. A {@code through} passes a
+   * thread's strand for the sake of its events, but not its continuations. And a thread follows the
+   * callbacks that it has set up, but not those that they have.
+   */
+  public final boolean standsAlone;
+
   /** The thread to name, if the send has no past. */
   public final String thread;
 
@@ -42,6 +54,9 @@ public final class SetUp extends OwnCarrier {
 
   /** Whether the send has no record of its own, but names an earlier one. */
   public final boolean plain;
+
+  /** Null unless a strand has made it. */
+  public final @Nullable Descent descent;
 
   private @Nullable Completion completion;
 
@@ -58,7 +73,11 @@ public final class SetUp extends OwnCarrier {
       @Nullable Object timerMessage,
       Object @Nullable [] zipped,
       boolean completes,
-      int site) {}
+      int site) {
+    boolean hasOnlySite() {
+      return relayed == null && timerMessage == null && zipped == null && !completes;
+    }
+  }
 
   private SetUp(Frame frame, BuiltIn kind, @Nullable Extras extras) {
     this.kind = kind;
@@ -72,6 +91,17 @@ public final class SetUp extends OwnCarrier {
         frame.continuation.bare
             ? frame.continuation.setUp().followsNoRead
             : !hasPast() || (frame.isRecorded() && frame.context.followsNoRead());
+    descent = frame.continuation.descentOf(this);
+    isOfRequest =
+        owner == null
+            && !followsNoRead
+            && (frame.mode == Mode.THREAD
+                || (frame.mode == Mode.STRAND && frame.continuation.setUp().isOfRequest));
+    standsAlone =
+        frame.continuation.bare
+            ? frame.continuation.setUp().standsAlone
+            : frame.mode == Mode.THREAD
+                || (owner == null && followsNoRead && !frame.continuation.isEventless());
     thread = Stamps.hasNoPast(record, tick) ? ThreadNames.current() : "";
   }
 
@@ -88,6 +118,9 @@ public final class SetUp extends OwnCarrier {
     this.turn = turn;
     this.owner = owner;
     followsNoRead = true;
+    standsAlone = false;
+    isOfRequest = false;
+    descent = null;
     causelineCarry(record, tick, kind);
     extras =
         timerMessage == null && site == Sites.NONE
@@ -95,6 +128,44 @@ public final class SetUp extends OwnCarrier {
             : new Extras(null, timerMessage, null, false, site);
     plain = Stamps.isPlainSend(record, tick);
     thread = "";
+  }
+
+  private SetUp(SetUp earlier, Completion later) {
+    kind = earlier.kind;
+    owner = earlier.owner;
+    followsNoRead = earlier.followsNoRead;
+    extras = earlier.extras;
+    causelineCarry(later.record, later.tick, kind);
+    turn = later.turn;
+    descent = later.descent;
+    plain = true;
+    isOfRequest = earlier.isOfRequest;
+    standsAlone = false;
+    thread = "";
+    completion = later.also == null ? later : null;
+  }
+
+  /** This set-up, or in its place one of a callback's inputs that descends from it. */
+  public SetUp latestAmong(@Nullable Completion inputs) {
+    SetUp latest = this;
+    boolean mayYield = plain && (extras == null || extras.hasOnlySite());
+    for (Completion input = mayYield ? inputs : null; input != null; input = input.also) {
+      Descent its = input.descent;
+      if (its != null && input.isPlain() && its.has(latest.record)) {
+        latest = new SetUp(this, input);
+      }
+    }
+    return latest;
+  }
+
+  /** Whether a continuation that it has set up gains nothing from these sends. */
+  public boolean includesAll(@Nullable Completion sends) {
+    for (Completion send = sends; send != null; send = send.also) {
+      if (!includes(send)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Sets up a callback from whatever the thread is doing. */
@@ -199,18 +270,15 @@ public final class SetUp extends OwnCarrier {
     return !Stamps.hasNoPast(record, tick);
   }
 
-  /** Sends that name one record, and have none of their own, have the same past and causes. */
-  public boolean isLike(Completion send) {
-    return send.record == record
-        && plain
-        && send.reply == null
-        && Stamps.isPlainSend(send.record, send.tick);
+  /** Whether it names the send's record too, or descends from that. */
+  public boolean includes(Completion send) {
+    return plain && (send.record == record ? send.isPlain() : Descent.covers(descent, send));
   }
 
   /** The completion by code that has added nothing to this past. */
   public Completion completion() {
     if (completion == null) {
-      completion = new Completion(record, tick, turn, null, thread, null);
+      completion = new Completion(record, tick, turn, null, thread, null, descent);
     }
     return completion;
   }

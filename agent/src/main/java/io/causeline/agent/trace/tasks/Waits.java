@@ -4,9 +4,11 @@ import io.causeline.agent.streams.StreamActor;
 import io.causeline.agent.streams.StreamStage;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
+import io.causeline.recorder.Activity;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
@@ -71,9 +73,26 @@ public final class Waits {
   public static void follow(Frame frame, Completion sends) {
     for (Completion send = frame.isRecorded() ? sends : null; send != null; send = send.also) {
       if (send.hasPast() && !follows(frame, send) && isNews(frame, send.record, send.tick, false)) {
-        receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
+        frame.untouchedRequest = false;
+        frame.open();
+        Descent descent = send.descent;
+        boolean addsNothing = descent != null && isAllIn(descent, frame);
+        receiveOpenly(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
+        if (descent != null && addsNothing) {
+          descent.noteTwin(frame.context.current().latest);
+        }
       }
     }
+  }
+
+  /** Whether a send with this descent comes after all that the frame's next record will. */
+  private static boolean isAllIn(Descent descent, Frame frame) {
+    Activity own = frame.context.current();
+    Completion setUp = frame.continuation.onlySetUp();
+    return Stamp.isRecord(own.latest)
+        && (descent.has(own.latest) || (setUp != null && Descent.covers(descent, setUp)))
+        && own.actor instanceof TracedActor actor
+        && (own.onStrand || actor.latest == own.latest);
   }
 
   /** The same for sends that do cause it. */
