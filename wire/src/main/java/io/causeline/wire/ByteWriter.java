@@ -53,6 +53,16 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** The array, with room for so many more bytes. Call {@link #skip} for those that were put. */
+  byte[] room(int more) {
+    reserve(more);
+    return bytes;
+  }
+
+  void skip(int count) {
+    size += count;
+  }
+
   public ByteWriter int8(int value) {
     reserve(1);
     bytes[size++] = (byte) value;

@@ -24,6 +24,8 @@ final class LegendWriter {
   /** Rare forms go on turning up for minutes, and each would have all readers inflate again. */
   private static final int FURTHER_FORMS_MAX = 12;
 
+  private static final int FOUND_BY_LOOKING = 8;
+
   /** A role or a shape. */
   private static final class Text {
     final Object of;
@@ -57,6 +59,11 @@ final class LegendWriter {
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final List<Text> roles = new ArrayList<>();
   private final List<Text> shapes = new ArrayList<>();
+
+  // The commonest get the lowest numbers, and are found with no hash.
+  private final @Nullable Object[] firstRoles = new Object[FOUND_BY_LOOKING];
+  private final @Nullable Object[] firstShapes = new Object[FOUND_BY_LOOKING];
+
   private final WordTable byForm = new WordTable();
   private Entry[] entries = new Entry[16];
   private int count;
@@ -79,8 +86,8 @@ final class LegendWriter {
 
   /** It holds until the batch is finished, as all numbers here do. */
   int numberOf(Role role) {
-    Integer known = numbers.get(role);
-    if (known != null) {
+    int known = known(role, firstRoles);
+    if (known >= 0) {
       return known;
     }
     ByteWriter out = new ByteWriter();
@@ -92,8 +99,8 @@ final class LegendWriter {
     if (shape == null) {
       return 0;
     }
-    Integer known = numbers.get(shape);
-    if (known != null) {
+    int known = known(shape, firstShapes);
+    if (known >= 0) {
       return known + 1;
     }
     ByteWriter out = new ByteWriter();
@@ -101,10 +108,23 @@ final class LegendWriter {
     return numberOf(new Text(shape, out), shapes) + 1;
   }
 
+  /** -1 if it has no number. */
+  private int known(Object roleOrShape, @Nullable Object[] first) {
+    for (int number = 0; number < first.length; number++) {
+      if (first[number] == roleOrShape) {
+        return number;
+      }
+    }
+    return numbers.getOrDefault(roleOrShape, -1);
+  }
+
   private int numberOf(Text text, List<Text> ofItsSort) {
     Integer known = numbers.putIfAbsent(text.of, ofItsSort.size());
     if (known != null) {
       return known;
+    }
+    if (ofItsSort.size() < FOUND_BY_LOOKING) {
+      (text.of instanceof Role ? firstRoles : firstShapes)[ofItsSort.size()] = text.of;
     }
     ofItsSort.add(text);
     allBytes += text.bytes.length;
@@ -114,7 +134,7 @@ final class LegendWriter {
 
   @SuppressWarnings("ReferenceEquality") // Roles are told apart by identity.
   boolean isNumberOf(Role role, int number) {
-    return roles.get(number).of == role;
+    return (number < FOUND_BY_LOOKING ? firstRoles[number] : roles.get(number).of) == role;
   }
 
   /** Returns the number of a record's form. */
@@ -191,6 +211,8 @@ final class LegendWriter {
   private void renumber(Entry[] old, boolean onlyUsed) {
     Arrays.sort(old, (one, other) -> Long.compare(other.uses, one.uses));
     numbers.clear();
+    Arrays.fill(firstRoles, null);
+    Arrays.fill(firstShapes, null);
     roles.clear();
     shapes.clear();
     byForm.clear();

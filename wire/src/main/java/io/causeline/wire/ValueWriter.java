@@ -1,5 +1,6 @@
 package io.causeline.wire;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,12 @@ final class ValueWriter {
   /** So many letters from a to f, with no digit among them, may still be part of a word. */
   private static final int LETTERS_MAX = 3;
 
+  private static final int MOULDS = 32;
+  private static final int FIRST_LETTER_SHIFT = Values.InWords.TEXT_START_BYTES * Byte.SIZE;
+
+  /** A short text's tag and length. */
+  private static final int TEXT_HEAD_BYTES = 2;
+
   /** By a text's byte: its value as a digit, or -1. */
   private static final byte[] DIGITS = new byte[256];
 
@@ -55,8 +62,17 @@ final class ValueWriter {
   private final ByteWriter digits = new ByteWriter();
   private final ByteReader in = new ByteReader(new byte[0]);
 
-  /** What the whole numbers that are too wide for their column take among the bytes. */
-  private int wideBytes;
+  /** By a hash of a packed text, its place in {@link #packedTexts}. */
+  private final WordTable packedByHash = new WordTable();
+
+  /** For each: the place of its last use, and then its words. */
+  private final Column packedTexts = new Column();
+
+  /** By a text's length and first character. */
+  private final Mould[] moulds = Stream.generate(Mould::new).limit(MOULDS).toArray(Mould[]::new);
+
+  /** What the distinct values take that are neither in a column nor among the {@link #others}. */
+  private int restBytes;
 
   /** Numbers the distinct runs of bytes that it is given. */
   private static final class Recent {
@@ -108,7 +124,7 @@ final class ValueWriter {
 
   /** What the distinct values that are no small whole numbers take, spelt out. */
   int otherBytes() {
-    return others.all.size() + wideBytes;
+    return others.all.size() + restBytes;
   }
 
   void add(long whole) {
@@ -124,28 +140,92 @@ final class ValueWriter {
       columns.templates.add(NO_TEMPLATE);
       int before = bytes.size();
       Values.write(bytes, whole);
-      wideBytes += bytes.size() - before;
+      restBytes += bytes.size() - before;
     }
   }
 
   /** The value is normalized here. */
   void add(@Nullable Object raw) {
+    if (!(raw instanceof Values.InWords packed)) {
+      addAny(raw);
+    } else if (packed.nextIsWhole()) {
+      add(packed.takeWhole());
+    } else {
+      int length = packed.lengthOfNextLatin();
+      if (length > 0 && length <= Mould.LENGTH_MAX) {
+        addLatin(packed, length);
+      } else {
+        addAny(raw);
+      }
+    }
+  }
+
+  /** Most texts are ids, which repeat one of the batch's, or fit the template of one. */
+  private void addLatin(Values.InWords packed, int length) {
+    long[] words = packed.words;
+    int at = packed.at;
+    int count = Mould.wordsOf(length);
+    int place = columns.sources.count;
+    int last = noteUse(words, at, count, place);
+    Mould mould = moulds[(7 * length + (int) (words[at] >>> FIRST_LETTER_SHIFT & 0xFF)) & MOULDS - 1];
+    if (last != WordTable.ABSENT) {
+      columns.sources.add(place - last + 1L);
+    } else if (mould.template >= 0 && mould.takeDigits(words, at, count, bytes)) {
+      columns.sources.add(NEW_OTHER);
+      columns.templates.add((long) FIRST_TEMPLATE + mould.template);
+      restBytes += TEXT_HEAD_BYTES + length;
+    } else {
+      int template = addAny(packed);
+      if (template != WordTable.ABSENT) {
+        mould.cast(template, words, at, length, value.bytes(), in.position(), value.size());
+      }
+    }
+    packed.at = at + count;
+  }
+
+  /** Returns the place of the packed text's use before this one, if it finds one. */
+  private int noteUse(long[] words, int at, int count, int place) {
+    long hash = 0;
+    for (int word = 0; word < count; word++) {
+      hash = (hash >>> 29 ^ hash) * 0x9E3779B97F4A7C15L + words[at + word];
+    }
+    int known = packedByHash.putIfAbsent(hash, packedTexts.count);
+    if (known == WordTable.ABSENT) {
+      packedTexts.add(place);
+      for (int word = 0; word < count; word++) {
+        packedTexts.add(words[at + word]);
+      }
+      return WordTable.ABSENT;
+    }
+    long[] all = packedTexts.numbers;
+    for (int word = 0; word < count; word++) {
+      if (all[known + 1 + word] != words[at + word]) {
+        return WordTable.ABSENT;
+      }
+    }
+    int last = (int) all[known];
+    all[known] = place;
+    return last;
+  }
+
+  /** Returns the number of its template if it has just made holes in {@link #value}. */
+  private int addAny(@Nullable Object raw) {
     value.clear();
     Values.write(value, raw);
     long whole = Values.readWhole(in.reset(value.bytes(), 0), -1);
     if (whole >= 0) {
       add(whole);
-    } else {
-      addOther();
+      return WordTable.ABSENT;
     }
+    return addOther();
   }
 
-  private void addOther() {
+  private int addOther() {
     int place = columns.sources.count;
     int known = others.find(value);
     if (known != WordTable.ABSENT) {
       columns.sources.add(place - others.noteUse(known, place) + 1L);
-      return;
+      return WordTable.ABSENT;
     }
     others.noteUse(others.runs.count - 1, place);
     columns.sources.add(NEW_OTHER);
@@ -161,6 +241,7 @@ final class ValueWriter {
       columns.templates.add((long) FIRST_TEMPLATE + template);
     }
     bytes.raw(digits);
+    return template == WordTable.ABSENT && digits.size() > 0 ? templates.runs.count - 1 : template;
   }
 
   /** Moves each run of hexadecimal digits to {@link #digits}, the first into a byte's low half. */
@@ -188,7 +269,7 @@ final class ValueWriter {
     }
   }
 
-  private static int digit(byte letter) {
+  static int digit(byte letter) {
     return DIGITS[letter & 0xFF];
   }
 
@@ -196,9 +277,14 @@ final class ValueWriter {
   void finish(ByteWriter out) {
     out.raw(bytes);
     bytes.clear();
-    wideBytes = 0;
+    restBytes = 0;
     lastOfWhole.clear();
     others.clear();
     templates.clear();
+    packedByHash.clear();
+    packedTexts.count = 0;
+    for (Mould mould : moulds) {
+      mould.template = -1;
+    }
   }
 }

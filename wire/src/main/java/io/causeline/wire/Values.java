@@ -43,6 +43,24 @@ public final class Values {
     void writeTo(ByteWriter out);
   }
 
+  /** Values in words, of which a batch's writer reads the usual ones where they lie. */
+  public abstract static class InWords implements Packed {
+    /** A Latin text's characters begin after so many bytes of its first word. */
+    public static final int TEXT_START_BYTES = 2;
+
+    public long[] words = new long[16];
+
+    /** Where the next word is put or taken. */
+    public int at;
+
+    public abstract boolean nextIsWhole();
+
+    public abstract long takeWhole();
+
+    /** -1 unless the next is a Latin text. Equal texts have equal words, filled up with zeros. */
+    public abstract int lengthOfNextLatin();
+  }
+
   private Values() {}
 
   /** Runs no application code. */

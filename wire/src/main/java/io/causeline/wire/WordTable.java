@@ -21,7 +21,10 @@ final class WordTable {
 
   /** Returns the number that the key had. */
   int put(long key, int number) {
-    int slot = slotOf(key);
+    return put(slotOf(key), key, number);
+  }
+
+  private int put(int slot, long key, int number) {
     int old = (int) slots[slot + 1] - 1;
     slots[slot] = key;
     slots[slot + 1] = number + 1L;
@@ -29,6 +32,13 @@ final class WordTable {
       grow();
     }
     return old;
+  }
+
+  /** Returns the number that the key has, or gives it this one and returns {@link #ABSENT}. */
+  int putIfAbsent(long key, int number) {
+    int slot = slotOf(key);
+    int old = (int) slots[slot + 1] - 1;
+    return old != ABSENT ? old : put(slot, key, number);
   }
 
   /** The work waits for the next use, since it also brings the slots back into the cache. */

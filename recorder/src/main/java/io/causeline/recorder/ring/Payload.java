@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Putting allocates nothing, except for a big number or a text that has to be shortened.
  */
-public final class Payload implements Values.Packed {
+public final class Payload extends Values.InWords {
   private static final int TAG_BITS = 4;
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
   private static final int WHOLE = 0;
@@ -42,15 +42,10 @@ public final class Payload implements Values.Packed {
   private static final int ELEMENTS = 12;
 
   /** A text's characters follow its tag and its length. */
-  private static final int TEXT_START = 16;
+  private static final int TEXT_START = TEXT_START_BYTES * Byte.SIZE;
 
   private static final VarHandle EIGHT_BYTES =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-  public long[] words = new long[16];
-
-  /** Where the next word is put or taken. */
-  public int at;
 
   /** Whether the words begin with their reading's definition. */
   public boolean defines;
@@ -261,17 +256,34 @@ public final class Payload implements Values.Packed {
   /** Takes the next value and writes it, with no allocation for a whole number or a plain text. */
   @Override
   public void writeTo(ByteWriter out) {
-    int tag = (int) words[at] & TAG_MASK;
-    if (tag == WHOLE) {
-      Values.write(out, takeWord() >> TAG_BITS);
-    } else if (tag == LATIN) {
-      int length = lengthOf(words[at]);
+    int length = lengthOfNextLatin();
+    if (nextIsWhole()) {
+      Values.write(out, takeWhole());
+    } else if (length >= 0) {
       latin = latin == null || latin.length < length ? new byte[length] : latin;
       unpack(latin, length, TEXT_START / Byte.SIZE);
       Values.write(out, latin, length);
     } else {
       Values.write(out, take());
     }
+  }
+
+  @Override
+  public boolean nextIsWhole() {
+    int tag = (int) words[at] & TAG_MASK;
+    return tag == WHOLE || tag == WIDE;
+  }
+
+  @Override
+  public long takeWhole() {
+    long word = takeWord();
+    return ((int) word & TAG_MASK) == WHOLE ? word >> TAG_BITS : takeWord();
+  }
+
+  @Override
+  public int lengthOfNextLatin() {
+    long word = words[at];
+    return ((int) word & TAG_MASK) == LATIN ? lengthOf(word) : -1;
   }
 
   /** Takes so many bytes, which begin after the first few of the next word. */

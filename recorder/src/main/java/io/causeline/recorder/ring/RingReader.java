@@ -144,7 +144,11 @@ public final class RingReader {
   public void take() {
     at += Ring.WIDTH;
     header = run[at + Ring.HEADER];
-    System.arraycopy(run, at + Ring.PAYLOAD, payload.words, 0, INLINE_WORDS);
+    // For so few words, the sender's compiler makes a slow call of System.arraycopy.
+    long[] words = payload.words;
+    for (int word = 0; word < INLINE_WORDS; word++) {
+      words[word] = run[at + Ring.PAYLOAD + word];
+    }
     latest = head;
     head = Ring.after(head, addOverflow(header, head, payload));
     hold = (header & Ring.HELD) != 0 ? payload.takeWord() : 0;

@@ -1,5 +1,14 @@
 package io.causeline.recorder.ring;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.Random;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Role;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.BatchReader;
+import io.causeline.wire.Actor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.wire.ByteWriter;
@@ -16,6 +25,49 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PayloadTest {
+  private static final List<String> PATTERNS =
+      List.of("#", "##", "-##", "a#", "#-#", "#x#", "é-##", "order-###", "########-####", "#".repeat(25), "k" + "#".repeat(61), "k" + "#".repeat(62));
+
+  /** Each is made like an earlier one, so that it nearly fits that one's template. */
+  @Test
+  void aBatchHasTheSameValuesAndSizeAsIfTheyWereObjects() {
+    Random random = new Random(7);
+    var packed = new BatchWriter(1);
+    var plain = new BatchWriter(1);
+    for (int batch = 1; batch <= 20; batch++) {
+      List<Object> ids = Stream.generate(() -> idLikeOthers(random)).limit(1000).toList();
+      Payload payload = new Payload();
+      ids.forEach(payload::put);
+      payload.at = 0;
+      ids.forEach(id -> addActor(packed, payload));
+      ids.forEach(id -> addActor(plain, id));
+
+      byte[] bytes = packed.finish(batch, 0, 1, false);
+      var reader = new BatchReader();
+      reader.open(bytes);
+      assertThat(IntStream.range(0, ids.size()).mapToObj(at -> reader.values().get(reader.idPlace(at))))
+          .containsExactlyElementsOf(ids.stream().map(Values::normalize).toList());
+      assertThat(bytes.length).isLessThan(plain.finish(batch, 0, 1, false).length * 102 / 100);
+    }
+  }
+
+  private static Object idLikeOthers(Random random) {
+    if (random.nextInt(8) == 0) {
+      return random.nextInt(-3, 4) * (1L << random.nextInt(Long.SIZE));
+    }
+    String letters = random.nextBoolean() ? "019" : random.nextBoolean() ? "01af" : "01afgA-é";
+    char[] id = PATTERNS.get(random.nextInt(PATTERNS.size())).toCharArray();
+    for (int at = 0; at < id.length; at++) {
+      id[at] = id[at] == '#' ? letters.charAt(random.nextInt(letters.length())) : id[at];
+    }
+    return new String(id);
+  }
+
+  private static void addActor(BatchWriter writer, Object id) {
+    writer.begin(RecordKind.ROOT, 1, new Actor(), Role.THREAD, id, 0, true, Stamp.NONE);
+    writer.cause(Stamp.NONE, 0).message(null);
+  }
+
   @Test
   void everyValueComesOutAsItWouldHaveBeenNormalizedAndCanBeSkippedOrWritten() {
     List<@Nullable Object> values =
