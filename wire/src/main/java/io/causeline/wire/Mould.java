@@ -3,8 +3,8 @@ package io.causeline.wire;
 import static io.causeline.wire.Values.InWords.TEXT_START_BYTES;
 
 /**
- * One of a batch's templates, laid out as a {@link Values.InWords} text is. A further text that fits
- * it is then compared a word at a time, and only its digits are read one by one.
+ * One of a batch's templates, laid out as a {@link Values.InWords} text is. A further text that
+ * fits it is then compared a word at a time, and only its digits are read one by one.
  */
 final class Mould {
   private static final int WORDS_MAX = 8;

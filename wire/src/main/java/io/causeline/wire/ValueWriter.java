@@ -1,7 +1,7 @@
 package io.causeline.wire;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,7 +167,8 @@ final class ValueWriter {
     int count = Mould.wordsOf(length);
     int place = columns.sources.count;
     int last = noteUse(words, at, count, place);
-    Mould mould = moulds[(7 * length + (int) (words[at] >>> FIRST_LETTER_SHIFT & 0xFF)) & MOULDS - 1];
+    Mould mould =
+        moulds[(7 * length + (int) (words[at] >>> FIRST_LETTER_SHIFT & 0xFF)) & MOULDS - 1];
     if (last != WordTable.ABSENT) {
       columns.sources.add(place - last + 1L);
     } else if (mould.template >= 0 && mould.takeDigits(words, at, count, bytes)) {

@@ -27,6 +27,7 @@ final class ClassWeaver extends ClassVisitor {
   final Map<Site, Set<String>> hooked = new LinkedHashMap<>();
 
   private final ClassReader reader;
+  private final String className;
   private final List<Graft> grafts;
   private final List<Site> sites;
   private final Map<String, Type> fields = new HashMap<>();
@@ -35,6 +36,7 @@ final class ClassWeaver extends ClassVisitor {
   ClassWeaver(byte[] classFile, List<Graft> grafts, List<Site> sites) {
     super(Opcodes.ASM9);
     reader = new ClassReader(classFile);
+    className = reader.getClassName();
     this.grafts = grafts;
     this.sites = sites;
     for (Site site : sites) {
@@ -55,7 +57,7 @@ final class ClassWeaver extends ClassVisitor {
   /** The JDK's classes state their versions, and some are woven before a digest can be had. */
   private boolean gainsMethods() {
     return grafts.stream().anyMatch(graft -> graft.face != null)
-        && Artifact.of(reader.getClassName().replace('/', '.')) != Artifact.JDK;
+        && Artifact.of(className.replace('/', '.')) != Artifact.JDK;
   }
 
   @Override
@@ -93,14 +95,12 @@ final class ClassWeaver extends ClassVisitor {
     for (Graft graft : grafts) {
       rewritten = graft.rewrite(rewritten);
     }
-    if (reader.getClassName().equals(ClosedLoaders.OWNER)
+    if (className.equals(ClosedLoaders.OWNER)
         && name.concat(descriptor).equals(ClosedLoaders.METHOD)) {
       return new ClosedLoaders(rewritten);
     }
     MethodVisitor out =
-        reader.getClassName().equals(PendingCounts.OWNER)
-            ? new PendingCounts(rewritten)
-            : rewritten;
+        className.equals(PendingCounts.OWNER) ? new PendingCounts(rewritten) : rewritten;
     List<Site> matching = new ArrayList<>();
     for (Site site : sites) {
       if (site.matches(access, name, descriptor)) {
@@ -129,9 +129,8 @@ final class ClassWeaver extends ClassVisitor {
 
   /** False if the method lacks the instruction that the hook is to surround. */
   private boolean weave(MethodNode method, Site site) {
-    String owner = reader.getClassName();
     if (site.hook().at().isEmpty()) {
-      HookedMethod.weave(owner, fields, method, site);
+      HookedMethod.weave(className, fields, method, site);
       return true;
     }
     int before = outlines.size();
@@ -139,8 +138,8 @@ final class ClassWeaver extends ClassVisitor {
       String member = Outline.memberOf(step);
       if (member != null && site.isAt(member)) {
         String name = "causeline$" + outlines.size();
-        MethodNode moved = Outline.move(owner, method, step, name, site.needsThis());
-        HookedMethod.weaveOutline(owner, fields, moved, site);
+        MethodNode moved = Outline.move(className, method, step, name, site.needsThis());
+        HookedMethod.weaveOutline(className, fields, moved, site);
         outlines.add(moved);
       }
     }
@@ -166,7 +165,7 @@ final class ClassWeaver extends ClassVisitor {
   @Override
   public void visitEnd() {
     for (Graft graft : grafts) {
-      graft.addTo(new AddedFields(cv, reader.getClassName(), fields));
+      graft.addTo(new AddedFields(cv, className, fields));
     }
     outlines.forEach(method -> method.accept(cv));
     super.visitEnd();

@@ -51,8 +51,7 @@ final class Release {
       return true;
     }
     try (InputStream file = loader.getResourceAsStream(fileOf(root, name))) {
-      return file == null
-          || target.weave(loader, file.readAllBytes(), false, sign -> holds(root, sign)).fits();
+      return file == null || target.tryOut(loader, file.readAllBytes(), sign -> holds(root, sign));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

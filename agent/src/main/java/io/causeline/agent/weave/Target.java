@@ -1,7 +1,10 @@
 package io.causeline.agent.weave;
 
 import io.causeline.agent.trace.Carrier;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +27,14 @@ final class Target {
    * @param fits false if a hook or a field is missing that its artifact cannot do without
    */
   record Attempt(byte @Nullable [] woven, boolean fits) {}
+
+  /** A class file that was tried, and what became of it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Trial(
+      WeakReference<ClassLoader> loader, byte[] original, byte @Nullable [] woven) {}
+
+  /** The class may never be loaded. */
+  private volatile @Nullable SoftReference<Trial> tried;
 
   Target(String name) {
     this.name = name;
@@ -58,6 +69,31 @@ final class Target {
     } catch (Throwable failure) {
       return new Attempt(null, missWhole(name + " could not be hooked: " + failure));
     }
+  }
+
+  /** As {@link #weave}, for a file that may be loaded next. */
+  boolean tryOut(@Nullable ClassLoader loader, byte[] bytes, Predicate<String> has) {
+    Attempt attempt = weave(loader, bytes, false, has);
+    tried =
+        attempt.fits()
+            ? new SoftReference<>(new Trial(new WeakReference<>(loader), bytes, attempt.woven()))
+            : null;
+    return attempt.fits();
+  }
+
+  /**
+   * What {@link #tryOut} has made of this loader's same bytes, if anything. It gives that only
+   * once.
+   */
+  byte @Nullable [] takeTried(@Nullable ClassLoader loader, byte[] bytes) {
+    SoftReference<Trial> kept = tried;
+    tried = null;
+    Trial trial = kept == null ? null : kept.get();
+    return trial != null
+            && trial.loader().refersTo(loader)
+            && Arrays.equals(trial.original(), bytes)
+        ? trial.woven()
+        : null;
   }
 
   /** Where the loader hides the agent, a rewritten class would fail to link. */

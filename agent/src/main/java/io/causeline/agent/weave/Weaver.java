@@ -147,7 +147,8 @@ public final class Weaver implements ClassFileTransformer {
     if (target.artifact != Artifact.JDK && !(fits(loader, target.artifact) && target.isChanged())) {
       return null;
     }
-    return weave(loader, target, bytes, false);
+    byte[] tried = target.takeTried(loader, bytes);
+    return tried != null ? tried : weave(loader, target, bytes, false);
   }
 
   /** The internal names of the classes that it rewrites, and of those that tell of their jars. */

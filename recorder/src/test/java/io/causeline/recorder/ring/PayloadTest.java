@@ -1,17 +1,14 @@
 package io.causeline.recorder.ring;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.Random;
-import io.causeline.wire.Stamp;
-import io.causeline.wire.Role;
-import io.causeline.wire.RecordKind;
-import io.causeline.wire.BatchWriter;
-import io.causeline.wire.BatchReader;
-import io.causeline.wire.Actor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.wire.Actor;
+import io.causeline.wire.BatchReader;
+import io.causeline.wire.BatchWriter;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -20,13 +17,28 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PayloadTest {
   private static final List<String> PATTERNS =
-      List.of("#", "##", "-##", "a#", "#-#", "#x#", "é-##", "order-###", "########-####", "#".repeat(25), "k" + "#".repeat(61), "k" + "#".repeat(62));
+      List.of(
+          "#",
+          "##",
+          "-##",
+          "a#",
+          "#-#",
+          "#x#",
+          "é-##",
+          "order-###",
+          "########-####",
+          "#".repeat(25),
+          "k" + "#".repeat(61),
+          "k" + "#".repeat(62));
 
   /** Each is made like an earlier one, so that it nearly fits that one's template. */
   @Test
@@ -45,7 +57,9 @@ class PayloadTest {
       byte[] bytes = packed.finish(batch, 0, 1, false);
       var reader = new BatchReader();
       reader.open(bytes);
-      assertThat(IntStream.range(0, ids.size()).mapToObj(at -> reader.values().get(reader.idPlace(at))))
+      assertThat(
+              IntStream.range(0, ids.size())
+                  .mapToObj(at -> reader.values().get(reader.idPlace(at))))
           .containsExactlyElementsOf(ids.stream().map(Values::normalize).toList());
       assertThat(bytes.length).isLessThan(plain.finish(batch, 0, 1, false).length * 102 / 100);
     }
