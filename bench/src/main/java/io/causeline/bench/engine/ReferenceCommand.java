@@ -85,6 +85,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--tapes", description = "Where recorded runs are kept for the next time.")
   Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
 
+  @Option(names = "--tape", description = "Play this folder of 'causeline tape', with its rules.")
+  @Nullable Path played;
+
   private final Set<String> reportIds = new HashSet<>();
   private final CountBook counts = new CountBook();
   private int unplanted;
@@ -93,8 +96,49 @@ public final class ReferenceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, RuleException {
-    String text = ruleText();
+    var folder = played == null ? null : io.causeline.simulator.Tape.open(played);
+    nodes = folder == null ? nodes : folder.nodes();
+    String text = folder == null ? ruleText() : folder.rules();
     RuleSet rules = RuleCompiler.compile("bench.rules", text);
+    Path file = folder != null ? merged(folder) : simulated(text, rules);
+    var config = new EngineConfig(SLICE_BYTES);
+    config.stateMemory = Rig::offHeap;
+    config.archiveBytes = Archives.BYTES / monitors;
+    Archives archives = new Archives();
+    Engine engine = new Engine(config, monitors, archives);
+    engine.install(Rig.installed(rules, VirtualRun.START_MICROS));
+    try (Tape tape = new Tape(file)) {
+      play(tape, engine);
+    }
+    if (byRule) {
+      new TreeMap<>(engine.takeCosts()).forEach(this::printRule);
+    }
+    System.out.printf(
+        "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d"
+            + " archive_mb=%d messages=%d questions=%d%n",
+        counts.ofAllRules().triggers(),
+        counts.ofAllRules().held(),
+        reportIds.size(),
+        reportIds.hashCode(),
+        unplanted,
+        incompleteChains,
+        gaps,
+        archives.megabytes(),
+        engine.messages(),
+        engine.questions());
+    boolean foundPlanted = unplanted == 0 && !reportIds.isEmpty();
+    return gaps == 0 && (foundPlanted || !ruleFiles.isEmpty() || folder != null) ? 0 : 1;
+  }
+
+  private static Path merged(io.causeline.simulator.Tape folder) throws IOException {
+    Path file = folder.folder().resolve("merged.tape");
+    if (!Files.exists(file)) {
+      Tape.merge(file, folder);
+    }
+    return file;
+  }
+
+  private Path simulated(String text, RuleSet rules) throws IOException {
     Path file =
         tapes.resolve(
             "%s-v%d-%08x-%d-%d-%d-%d-%d-%d.tape"
@@ -121,32 +165,7 @@ public final class ReferenceCommand implements Callable<Integer> {
       Tape.record(
           file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), hopMillis, seconds);
     }
-    var config = new EngineConfig(SLICE_BYTES);
-    config.stateMemory = Rig::offHeap;
-    config.archiveBytes = Archives.BYTES / monitors;
-    Archives archives = new Archives();
-    Engine engine = new Engine(config, monitors, archives);
-    engine.install(Rig.installed(rules, VirtualRun.START_MICROS));
-    try (Tape tape = new Tape(file)) {
-      play(tape, engine);
-    }
-    if (byRule) {
-      new TreeMap<>(engine.takeCosts()).forEach(this::printRule);
-    }
-    System.out.printf(
-        "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d"
-            + " archive_mb=%d questions=%d%n",
-        counts.ofAllRules().triggers(),
-        counts.ofAllRules().held(),
-        reportIds.size(),
-        reportIds.hashCode(),
-        unplanted,
-        incompleteChains,
-        gaps,
-        archives.megabytes(),
-        engine.questions());
-    boolean foundPlanted = unplanted == 0 && !reportIds.isEmpty();
-    return gaps == 0 && (foundPlanted || !ruleFiles.isEmpty()) ? 0 : 1;
+    return file;
   }
 
   private void printRule(String name, RuleCost cost) {
@@ -236,7 +255,7 @@ public final class ReferenceCommand implements Callable<Integer> {
     }
 
     void print(String stretch) {
-      long messages = engine.messages() - messagesBefore;
+      long messages = Math.max(1, engine.messages() - messagesBefore);
       System.out.printf(
           "%s: thread_ns=%d process_ns=%d state_mb=%d%n",
           stretch,

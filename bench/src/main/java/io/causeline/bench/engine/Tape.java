@@ -1,5 +1,11 @@
 package io.causeline.bench.engine;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.causeline.simulator.TapeCopier;
+import io.causeline.wire.BatchHeader;
 import io.causeline.simulator.VirtualRun;
 import io.causeline.wire.CapturePlan;
 import io.causeline.workload.Load;
@@ -23,17 +29,32 @@ final class Tape implements AutoCloseable {
     in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
   }
 
-  /** Records a run up to a second. The file appears only when it is whole. */
+  /** Records a run up to a second. */
   static void record(
       Path file, long seed, int nodes, Load load, CapturePlan plan, int hopMillis, int seconds)
       throws IOException {
+    write(
+        file,
+        out -> new VirtualRun(seed, nodes, load, plan, out).withHopDelay(hopMillis).runTo(seconds));
+  }
+
+  /** Puts the batches of a folder from {@code causeline tape} into the order of their shipping. */
+  static void merge(Path file, io.causeline.simulator.Tape folder) throws IOException {
+    List<byte[]> batches = new ArrayList<>();
+    for (int node = 0; node < folder.nodes(); node++) {
+      batches.addAll(TapeCopier.batchesOf(folder, node));
+    }
+    batches.sort(Comparator.comparingLong(batch -> BatchHeader.read(batch).watermark()));
+    write(file, batches::forEach);
+  }
+
+  /** The file appears only when it is whole. */
+  private static void write(Path file, Consumer<Consumer<byte[]>> source) throws IOException {
     Path unfinished = file.resolveSibling(file.getFileName() + ".part");
     try (DataOutputStream out =
         new DataOutputStream(
             new BufferedOutputStream(Files.newOutputStream(unfinished), BUFFER_BYTES))) {
-      new VirtualRun(seed, nodes, load, plan, batch -> write(batch, out))
-          .withHopDelay(hopMillis)
-          .runTo(seconds);
+      source.accept(batch -> write(batch, out));
       out.writeInt(0);
     }
     Files.move(unfinished, file);
