@@ -169,7 +169,6 @@ final class StepWindow {
     long from = resumes ? firstUncounted(trial, count) : earliestAfter(trial);
     Steps.Found found = Steps.upTo(key.graph(), row.id(cell), from, room + 1);
     if (found.steps().size() <= room) {
-      key.misses.missedSteps(key.moment.frontier());
       return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
     } else if (resumes && count.steps > 0) {
       return beyond(trial, cell, count);

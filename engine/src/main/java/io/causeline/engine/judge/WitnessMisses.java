@@ -23,8 +23,6 @@ public final class WitnessMisses {
   /** One question costs about as much as further witnesses add to so many visits. */
   private static final int VISITS_PER_MISS = 200;
 
-  private static final int VISITS_PER_MISS_OF_STEPS = 40;
-
   /** One stall gives many misses at once, so they are set against this much of the work. */
   private static final int SECONDS_COMPARED = 3;
 
@@ -41,9 +39,9 @@ public final class WitnessMisses {
     /** When they were last frequent, or 0. */
     long frequentAt;
 
-    void add(long now, int visitsPerMiss) {
-      long most = Math.max(tolerated, SECONDS_COMPARED * visitsInLastSecond / visitsPerMiss);
-      if (visits - sinceVisit > most * visitsPerMiss) {
+    void add(long now) {
+      long most = Math.max(tolerated, SECONDS_COMPARED * visitsInLastSecond / VISITS_PER_MISS);
+      if (visits - sinceVisit > most * VISITS_PER_MISS) {
         sinceVisit = visits;
         count = 0;
       }
@@ -70,8 +68,6 @@ public final class WitnessMisses {
   /** These stay in force, since a lack of them shows only when the later events come. */
   private final Map<Carrier, Misses> carriers = new LinkedHashMap<>();
 
-  private final Misses steps = new Misses();
-
   private long visits;
   private long visitsBeforeThisSecond;
   private long visitsInLastSecond;
@@ -88,17 +84,13 @@ public final class WitnessMisses {
   }
 
   synchronized void missedPath(Check check, long now) {
-    paths.computeIfAbsent(check.index, unused -> new Misses()).add(now, VISITS_PER_MISS);
+    paths.computeIfAbsent(check.index, unused -> new Misses()).add(now);
   }
 
   synchronized void missedCarrier(Slot slot, String kind, long now) {
     carriers
         .computeIfAbsent(new Carrier(slot.name, kind), unused -> new Misses())
-        .add(now, VISITS_PER_MISS);
-  }
-
-  synchronized void missedSteps(long now) {
-    steps.add(now, VISITS_PER_MISS_OF_STEPS);
+        .add(now);
   }
 
   synchronized boolean needsLongPaths(Check check, long now) {
@@ -126,7 +118,6 @@ public final class WitnessMisses {
     var hints =
         new WitnessHints(
             paths.values().stream().anyMatch(it -> it.wereLatelyFrequent(now)),
-            steps.wereLatelyFrequent(now),
             frequent);
     if (!hints.equals(sent) || (!hints.equals(WitnessHints.NONE) && now - sentAt >= Timing.RETRY)) {
       sent = hints;

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.protocol.RecordRuns;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * and between changes any thread may read it.
  */
 public final class Directory {
-  /** Where a run of records lies: its first id, its length and its slice. */
-  private static final int RUN_WORDS = 3;
-
   private record Entry(
       long slice,
       long lastSlice,
@@ -45,7 +43,7 @@ public final class Directory {
   public final RecentWrites writes = new RecentWrites();
 
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
-  private final Int2ObjectMap<LongArrayList> runsByNode = new Int2ObjectOpenHashMap<>();
+  private final RecordRuns runs = new RecordRuns();
   private long droppedBefore;
 
   public void add(Extent extent, String monitor) {
@@ -76,18 +74,7 @@ public final class Directory {
             extent.latest(),
             extent.latestEarlier(),
             monitor));
-    long[] runs = extent.runs();
-    for (int at = 0; at < runs.length; at += 2) {
-      LongArrayList own =
-          runsByNode.computeIfAbsent(Stamp.node(runs[at]), unused -> new LongArrayList());
-      int place =
-          own.isEmpty() || own.getLong(own.size() - RUN_WORDS) < runs[at]
-              ? own.size()
-              : after(own, runs[at]);
-      if (place == 0 || own.getLong(place - RUN_WORDS) != runs[at]) {
-        own.addElements(place, new long[] {runs[at], runs[at + 1], extent.slice()});
-      }
-    }
+    runs.add(extent);
   }
 
   /** Any of them may reach past the extent, and what it lacked within it has since been read. */
@@ -126,24 +113,12 @@ public final class Directory {
         .headMap(slice)
         .values()
         .removeIf(entry -> entry.lastSlice < slice && Slices.of(entry.latest) < slice);
-    long firstKept = entries.isEmpty() ? slice : entries.firstKey();
-    for (LongArrayList runs : runsByNode.values()) {
-      int old = 0;
-      while (old < runs.size() && runs.getLong(old + 2) < firstKept) {
-        old += RUN_WORDS;
-      }
-      runs.removeElements(0, old);
-    }
-    runsByNode.values().removeIf(LongArrayList::isEmpty);
+    runs.dropBefore(entries.isEmpty() ? slice : entries.firstKey());
   }
 
   /** The slice that holds a record, or 0. */
   long sliceOf(long record) {
-    LongArrayList runs = runsByNode.get(Stamp.node(record));
-    int at = runs == null ? -1 : after(runs, record) - RUN_WORDS;
-    return runs != null && at >= 0 && record < runs.getLong(at) + runs.getLong(at + 1)
-        ? runs.getLong(at + 2)
-        : 0;
+    return runs.sliceOf(record);
   }
 
   /** No record of the slice has a later clock. */
@@ -169,11 +144,8 @@ public final class Directory {
 
   /** A clock that a record which is in no known slice cannot be later than. */
   long latestOfUnknown(long record) {
-    LongArrayList runs = runsByNode.get(Stamp.node(record));
-    if (runs == null || runs.getLong(0) <= record) {
-      return Long.MAX_VALUE;
-    }
-    Entry first = entries.get(runs.getLong(2));
+    long slice = runs.firstSliceAfter(record);
+    Entry first = slice == 0 ? null : entries.get(slice);
     return first == null || first.lacking.contains(Stamp.node(record))
         ? Long.MAX_VALUE
         : first.latestEarlier;
@@ -220,25 +192,5 @@ public final class Directory {
   private @Nullable Entry covering(long slice) {
     Map.Entry<Long, Entry> floor = entries.floorEntry(slice);
     return floor != null && floor.getValue().lastSlice >= slice ? floor.getValue() : null;
-  }
-
-  /** The place of the first run that begins after a record. */
-  private static int after(LongArrayList runs, long record) {
-    int high = runs.size() / RUN_WORDS;
-    // Most records that are sought are recent, so the search begins at the end.
-    int low = high;
-    for (int step = 1; low > 0 && runs.getLong((low - 1) * RUN_WORDS) > record; step *= 2) {
-      high = low - 1;
-      low = Math.max(0, low - step);
-    }
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (runs.getLong(middle * RUN_WORDS) <= record) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low * RUN_WORDS;
   }
 }

@@ -26,15 +26,15 @@ public final class Messages {
     FOR_ARCHIVE,
     /** From one archive to another, alone in its message. */
     ARCHIVE_REPAIR,
-    /** From one slice's owner to another, alone: a slice, and the witnesses that may lie in it. */
+    /** From one slice's owner to another: a code, a slice, and the witnesses or falls in it. */
     WITNESSES_WANTED,
-    /** The reply to that, alone. One with nothing but the request's code asks for more time. */
+    /** The reply to that: the code and a blob, which is empty if it asks for more time. */
     WITNESSES,
     /** To a slice's owner: {@link WitnessHints}. */
     WITNESS_HINTS,
     /** To a key's owner: a {@link Reply}. */
     REPLY,
-    /** To a key's owner: an {@link Extent}. */
+    /** To either owner: an {@link Extent}. */
     EXTENT,
     /**
      * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Renumbering}

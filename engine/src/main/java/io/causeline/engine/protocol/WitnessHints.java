@@ -11,10 +11,9 @@ import java.util.stream.Stream;
  * See journal/decisions/witnesses-on-demand.md.
  *
  * @param longPaths whether every cell is to list its senders, and walks are to go further back
- * @param olderSteps whether the steps before a window are to be sought in earlier slices
  */
-public record WitnessHints(boolean longPaths, boolean olderSteps, List<Carrier> carriers) {
-  public static final WitnessHints NONE = new WitnessHints(false, false, List.of());
+public record WitnessHints(boolean longPaths, List<Carrier> carriers) {
+  public static final WitnessHints NONE = new WitnessHints(false, List.of());
 
   /** A kind of actor that soon hears of a slot's events, and acts on them in a later step. */
   public record Carrier(String slot, String kind) {}
@@ -22,22 +21,20 @@ public record WitnessHints(boolean longPaths, boolean olderSteps, List<Carrier> 
   public WitnessHints plus(WitnessHints more) {
     return new WitnessHints(
         longPaths || more.longPaths,
-        olderSteps || more.olderSteps,
         Stream.concat(carriers.stream(), more.carriers.stream()).distinct().toList());
   }
 
   public void write(ByteWriter out) {
-    out.int8(longPaths ? 1 : 0).int8(olderSteps ? 1 : 0).varint(carriers.size());
+    out.int8(longPaths ? 1 : 0).varint(carriers.size());
     carriers.forEach(carrier -> out.text(carrier.slot).text(carrier.kind));
   }
 
   public static WitnessHints read(ByteReader in) {
     boolean longPaths = in.int8() != 0;
-    boolean olderSteps = in.int8() != 0;
     List<Carrier> carriers = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       carriers.add(new Carrier(in.text(), in.text()));
     }
-    return new WitnessHints(longPaths, olderSteps, carriers);
+    return new WitnessHints(longPaths, carriers);
   }
 }

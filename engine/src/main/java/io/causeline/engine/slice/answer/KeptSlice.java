@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.answer;
 
+import io.causeline.engine.slice.link.UnreceivedEvents;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
@@ -93,7 +94,7 @@ public final class KeptSlice {
   private LongArrayList[] lateReceives = new LongArrayList[0];
 
   /** It is kept for as long as {@link #records} are. */
-  public Long2LongMap keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
+  public UnreceivedEvents unreceived = UnreceivedEvents.NONE;
 
   long linkedAt;
 
@@ -117,7 +118,7 @@ public final class KeptSlice {
     cells = linked.cells();
     edges = linked.edges();
     cellBytes = linked.cellBytes();
-    keysOfUnreceived = linked.keysOfUnreceived();
+    unreceived = linked.unreceived();
     falls = linked.falls();
     linkedAt = now;
     partitionsSent = 0;

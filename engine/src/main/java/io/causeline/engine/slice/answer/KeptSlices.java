@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.answer;
 
+import io.causeline.engine.slice.link.UnreceivedEvents;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
@@ -159,7 +160,7 @@ public final class KeptSlices {
       decodedRoom -= records == null ? 0 : records.heapBytes();
       if (records != null && (decodedRoom < 0 || now - slice.linkedAt > DECODED_MICROS)) {
         slice.records = null;
-        slice.keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
+        slice.unreceived = UnreceivedEvents.NONE;
         giveBack(records);
       } else if (records != null) {
         heldBytes += records.heapBytes();

@@ -172,7 +172,7 @@ final class CauseWalk {
         && type.role.nature() != Role.Nature.OPAQUE
         && type.role.nature() != Role.Nature.THREAD
         && Stamp.isRecord(records.previous(position))
-        && !OpenWitnesses.mayFind(records.table, records.cause(position));
+        && !records.table.seemsWithin(records.cause(position), OpenWitnesses.USUAL_REACH);
   }
 
   /** A {@code through} passes the thread that has read, or a stream along the element's causes. */

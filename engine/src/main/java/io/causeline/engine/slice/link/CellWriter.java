@@ -49,14 +49,14 @@ final class CellWriter {
   private static final int SENDERS_ON_LONG_PATHS = 4;
 
   /** In place of a partition, for the {@link OpenCells}. */
-  static final int OPEN = Keys.PARTITIONS;
+  private static final int OPEN = Keys.PARTITIONS;
 
   private final long[][] cells = new long[OPEN + 1][256];
   private final int[] ends = new int[OPEN + 1];
   private final LongArrayList[] incarnations = new LongArrayList[Keys.PARTITIONS];
   private final WordWriter values = new WordWriter();
   private final CauseWalk walk = new CauseWalk();
-  private final StepsBack stepsBack = new StepsBack();
+  final StepsBack stepsBack = new StepsBack();
   private final long[] ahead = new long[CauseWalk.READ_AHEAD];
   private final long[] aheadWithSteps = new long[CauseWalk.READ_AHEAD];
   private final int[] receivesAhead = new int[CauseWalk.READ_AHEAD];
@@ -89,7 +89,7 @@ final class CellWriter {
 
   OpenWitnesses open = new OpenWitnesses(0);
   private int openInLastSlice;
-  Long2LongMap keysOfUnreceived = new Long2LongOpenHashMap();
+  UnreceivedEvents unreceived = new UnreceivedEvents(0);
 
   CellWriter() {
     Arrays.setAll(incarnations, unused -> new LongArrayList());
@@ -113,8 +113,7 @@ final class CellWriter {
     stepsBack.sliceEnd = sliceEnd;
     receivers.beginSlice(records, sliceEnd, findsEffects, rules.secret());
     open = new OpenWitnesses(openInLastSlice);
-    open.longPaths = hints.longPaths();
-    keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());
+    unreceived = new UnreceivedEvents(unreceived.size());
     Stream.of(incarnations).forEach(LongArrayList::clear);
   }
 
@@ -273,7 +272,6 @@ final class CellWriter {
     if (!keepsArrays) {
       Arrays.fill(cells, new long[0]);
     }
-    open.steps.writeTo(all, open.cells);
     return all;
   }
 
@@ -298,7 +296,7 @@ final class CellWriter {
       compareOlderSteps(
           records, draft, stepsBack.ofAnotherActor(records, position, key, walk.parentAt));
     }
-    boolean goesOn = walk.unfinished && OpenWitnesses.mayFind(records.table, walk.parent);
+    boolean goesOn = walk.unfinished && records.mayFind(walk.parent);
     int senderCount =
         goesOn
             ? senderRoom
@@ -309,7 +307,7 @@ final class CellWriter {
     boolean awaitsReceive =
         needsReceive && !received && (needs & (IS_SEND | NEEDS_FIRST_EFFECT)) != 0;
     if (awaitsReceive) {
-      keysOfUnreceived.put(from[draft + Cell.ID], key);
+      unreceived.add(from[draft + Cell.ID], key);
     }
     long flags = walk.flags | (received || awaitsReceive ? Cell.HAS_FIRST_RECEIVE : 0);
     flags |= records.hops.names.isEmpty() ? 0 : Cell.NAMES_SENDERS;
@@ -328,9 +326,6 @@ final class CellWriter {
     out[at + Cell.PARENT] = walk.parent;
     if (goesOn) {
       open.addWalk(key, walk, senderCount - walk.senderCount, at);
-    }
-    if ((needs & NEEDS_STEPS) != 0) {
-      open.steps.place(draft, draft + beforeWitnesses, partition, at);
     }
     at += beforeWitnesses;
     if ((flags & Cell.HAS_FIRST_RECEIVE) != 0) {
@@ -355,11 +350,6 @@ final class CellWriter {
       int steps = plan.slot(Use.slot(drafts[at])).steps;
       if (steps != Clause.NONE) {
         drafts[at] = stepsBack.addTo(drafts[at], records, position, steps);
-        if (hints.olderSteps()
-            && stepsBack.stepsLeft >= 0
-            && OpenWitnesses.mayFind(records.table, stepsBack.record)) {
-          open.steps.add(at, stepsBack);
-        }
       }
       olderSteps.add(steps == Clause.NONE ? PieceTable.ELSEWHERE : stepsBack.olderStep);
     }

@@ -1,5 +1,7 @@
 package io.causeline.engine.slice.link;
 
+import java.util.function.LongFunction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
@@ -102,9 +104,24 @@ public final class EffectCells {
     return open.size();
   }
 
-  void writeRequest(ByteWriter out) {
-    LongArrayList words = new LongArrayList(REQUEST_WORDS * open.size());
-    for (Trail trail : open) {
+  void deal(LongFunction<OpenWitnesses.Share> shareOf) {
+    for (int at = 0; at < open.size(); at++) {
+      shareOf.apply(open.get(at).next).effects.add(at);
+    }
+  }
+
+  void end(IntArrayList some) {
+    some.forEach((int at) -> open.get(at).next = Stamp.NONE);
+  }
+
+  void endRound() {
+    open.removeIf(trail -> trail.next == Stamp.NONE);
+  }
+
+  void writeRequest(IntArrayList some, ByteWriter out) {
+    LongArrayList words = new LongArrayList(REQUEST_WORDS * some.size());
+    for (int at = 0; at < some.size(); at++) {
+      Trail trail = open.get(some.getInt(at));
       words.add(trail.next);
       words.add(trail.carrier);
       words.add(trail.kind);
@@ -113,11 +130,9 @@ public final class EffectCells {
     out.varint(words.size()).words(words.elements(), 0, words.size());
   }
 
-  /** Returns how many walks the reply has taken further. */
-  int takeReply(ByteReader in) {
-    int found = 0;
-    for (int number = in.count(); number > 0; number = in.count(), found++) {
-      Trail trail = open.get(number - 1);
+  void takeReply(IntArrayList some, ByteReader in) {
+    for (int number = in.count(); number > 0; number = in.count()) {
+      Trail trail = open.get(some.getInt(number - 1));
       trail.next = Stamp.NONE;
       for (Met met = in.oneOf(MET); met != Met.END; met = in.oneOf(MET)) {
         switch (met) {
@@ -127,8 +142,6 @@ public final class EffectCells {
         }
       }
     }
-    open.removeIf(trail -> trail.next == Stamp.NONE);
-    return found;
   }
 
   /** What a later slice's owner has asked. */

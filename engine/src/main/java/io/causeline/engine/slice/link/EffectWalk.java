@@ -52,7 +52,7 @@ final class EffectWalk {
       long hop = at == PieceTable.ELSEWHERE ? 0 : hops.hop(at);
       if ((hop & Hops.PRESENT) == 0) {
         long record = child == PieceTable.ELSEWHERE ? cause : records.cause(child);
-        if (records.table.isEarlier(record) && OpenWitnesses.mayFind(records.table, record)) {
+        if (records.table.isEarlier(record) && records.mayFind(record)) {
           listener.leaves(record, left);
         }
         return;

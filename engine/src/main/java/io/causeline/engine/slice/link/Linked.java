@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param outline an {@link Outline} and its {@link Renumbering}, as {@link Messages.Part#CELLS} has
  *     them
  * @param edges by partition
- * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
  * @param lacking the nodes of which a piece was missing, or could not be read
  */
 public record Linked(
@@ -27,7 +26,7 @@ public record Linked(
     long[][] edges,
     OpenWitnesses open,
     ClockFalls falls,
-    Long2LongMap keysOfUnreceived,
+    UnreceivedEvents unreceived,
     IntList lacking,
     long messages) {
 

@@ -182,7 +182,7 @@ public final class Linker {
         edges,
         cells.open,
         falls,
-        cells.keysOfUnreceived,
+        cells.unreceived,
         lacking,
         scan.messages);
   }
@@ -217,6 +217,7 @@ public final class Linker {
   private void begin(PieceTable table, Records records, Plan plan, long sliceEnd) {
     records.reset(table, 0, table.pieces.length);
     records.hops.makeRoom(table.size());
+    records.reach = hints.longPaths() ? OpenWitnesses.REACH_MAX : OpenWitnesses.USUAL_REACH;
     cells.reset(plan, hints, table.size(), sliceEnd);
     room.beginSlice(cellBytesMax);
     handlings.beginSlice(plan);

@@ -1,5 +1,10 @@
 package io.causeline.engine.slice.link;
 
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
@@ -13,11 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The witnesses of one slice that depend on earlier slices: walks that left it, and receives whose
- * sends it lacks. It writes the request to an earlier slice's owner, and takes in the reply.
+ * sends it lacks. It writes the requests to those slices' owners, and takes in the replies.
  */
 public final class OpenWitnesses {
-  /** How many earlier slices are asked to go on with an ordinary walk. */
-  public static final int SLICES_BACK_MAX = 6;
+  /** So many slices back a walk usually takes one hop, and so many it goes in all at most. */
+  static final int USUAL_REACH = 12;
+
+  public static final int REACH_MAX = 60;
+
+  /** So many slices back a receive is offered to its send. */
+  static final int SENDS_REACH = 16;
 
   /** A walk's key, its parent, its flags with its room for senders, and its last actor. */
   private static final int WALK_WORDS = 4;
@@ -42,10 +52,6 @@ public final class OpenWitnesses {
 
   public OpenCells cells = new OpenCells(new long[0], 0);
   public final EffectCells effects = new EffectCells();
-  final OpenSteps steps = new OpenSteps();
-
-  /** As {@link io.causeline.engine.protocol.WitnessHints#longPaths}. */
-  public boolean longPaths;
 
   /** It has room for so many walks, and as many receives, before it must grow. */
   OpenWitnesses(int room) {
@@ -82,14 +88,75 @@ public final class OpenWitnesses {
   }
 
   public int size() {
-    return places.size() + sends.size() + effects.openCount() + steps.size();
+    return places.size() + sends.size() + effects.openCount();
   }
 
-  public void writeRequest(ByteWriter out) {
-    out.varint(walks.size()).words(walks.elements(), 0, walks.size());
-    out.varint(sends.size()).words(sends.elements(), 0, sends.size());
-    effects.writeRequest(out);
-    steps.writeRequest(out);
+  /** The entries that are put to one slice, by their places in the lists. */
+  public static final class Share {
+    public final long slice;
+    private final IntArrayList walks = new IntArrayList();
+    private final IntArrayList sends = new IntArrayList();
+    final IntArrayList effects = new IntArrayList();
+
+    private Share(long slice) {
+      this.slice = slice;
+    }
+  }
+
+  /**
+   * Begins a round, and returns its shares. The entries that get none are over.
+   *
+   * @param sliceOf gives the slice to ask for a record, or 0
+   */
+  public List<Share> deal(long own, LongUnaryOperator sliceOf) {
+    Share[] shares = new Share[REACH_MAX + 1];
+    Arrays.setAll(shares, back -> new Share(own - back));
+    LongFunction<Share> shareOf =
+        record -> {
+          long back = own - sliceOf.applyAsLong(record);
+          return shares[back < 0 || back > REACH_MAX ? 0 : (int) back];
+        };
+    for (int at = 0; at < places.size(); at++) {
+      shareOf.apply(walks.getLong(WALK_WORDS * at + 1)).walks.add(at);
+    }
+    for (int at = 0; at < sends.size(); at++) {
+      Share share = shareOf.apply(Math.abs(sends.getLong(at)));
+      (own - share.slice > SENDS_REACH ? shares[0] : share).sends.add(at);
+    }
+    effects.deal(shareOf);
+    endWalks(shares[0]);
+    endSends(shares[0].sends);
+    return Arrays.stream(shares, 1, shares.length)
+        .filter(share -> share.walks.size() + share.sends.size() + share.effects.size() > 0)
+        .toList();
+  }
+
+  private void endWalks(Share share) {
+    share.walks.forEach((int at) -> walks.set(WALK_WORDS * at + 1, Stamp.NONE));
+    effects.end(share.effects);
+  }
+
+  private void endSends(IntArrayList some) {
+    some.forEach((int at) -> sends.set(at, Stamp.NONE));
+  }
+
+  /** Call it when a round's replies are in. Its shares mean nothing afterwards. */
+  public void endRound() {
+    keepUnfinished(walks, WALK_WORDS, 1, places, 1);
+    keepUnfinished(sends, 1, 0, receives, RECEIVE_WORDS);
+    effects.endRound();
+  }
+
+  public void writeRequest(Share share, ByteWriter out) {
+    long[] words = new long[WALK_WORDS * share.walks.size()];
+    for (int at = 0; at < share.walks.size(); at++) {
+      walks.getElements(WALK_WORDS * share.walks.getInt(at), words, WALK_WORDS * at, WALK_WORDS);
+    }
+    out.varint(words.length).words(words, 0, words.length);
+    long[] named = new long[share.sends.size()];
+    Arrays.setAll(named, at -> sends.getLong(share.sends.getInt(at)));
+    out.varint(named.length).words(named, 0, named.length);
+    effects.writeRequest(share.effects, out);
   }
 
   /** What a later slice's owner has asked. */
@@ -97,18 +164,16 @@ public final class OpenWitnesses {
     private final long[] walks;
     private final long[] sends;
     private final EffectCells.Asked effects;
-    private final OpenSteps.Asked steps;
     private final long[] ahead = new long[CauseWalk.READ_AHEAD];
 
     public Asked(ByteReader in) {
       walks = Messages.words(in);
       sends = Messages.words(in);
       effects = new EffectCells.Asked(in);
-      steps = new OpenSteps.Asked(in);
     }
 
     /** Each list names its entries by their number in the request, from 1, and ends with 0. */
-    public void reply(@Nullable Records records, Long2LongMap keysOfUnreceived, ByteWriter out) {
+    public void reply(@Nullable Records records, UnreceivedEvents unreceived, ByteWriter out) {
       CauseWalk walk = new CauseWalk();
       for (int at = 0; records != null && at + WALK_WORDS <= walks.length; at += WALK_WORDS) {
         if (at / WALK_WORDS % CauseWalk.READ_AHEAD == 0) {
@@ -119,7 +184,8 @@ public final class OpenWitnesses {
           int room = (int) walks[at + 2] & ROOM_MASK;
           walk.resume(records, position, walks[at], walks[at + 2], walks[at + 3], room);
           out.varint(at / WALK_WORDS + 1).int64(walk.parent).int64(walk.lastActor);
-          out.int64(walk.flags | walk.senderCount | (walk.unfinished ? UNFINISHED : 0));
+          boolean goesOn = walk.unfinished && records.mayFind(walk.parent);
+          out.int64(walk.flags | walk.senderCount | (goesOn ? UNFINISHED : 0));
           for (int sender = 0; sender < walk.senderCount; sender++) {
             out.int64(walk.senders[2 * sender]).int64(walk.senders[2 * sender + 1]);
             out.varint(walk.names[sender]);
@@ -133,12 +199,15 @@ public final class OpenWitnesses {
         if (position != PieceTable.ELSEWHERE) {
           int step = sends[at] > 0 ? PieceTable.ELSEWHERE : records.hops.stepOf(position);
           long event = step == PieceTable.ELSEWHERE ? named : records.id(step);
-          out.varint(at + 1).int64(keysOfUnreceived.get(event)).varint(named - event);
+          out.varint(at + 1).int64(unreceived.firstKey(event)).varint(named - event);
+          LongList further = unreceived.furtherKeys(event);
+          for (int other = 0; other < further.size(); other++) {
+            out.varint(at + 1).int64(further.getLong(other)).varint(named - event);
+          }
         }
       }
       out.varint(0);
       effects.reply(records, out);
-      steps.reply(records, out);
     }
 
     private void readAhead(CauseWalk walk, Records records, int first) {
@@ -154,26 +223,35 @@ public final class OpenWitnesses {
     }
   }
 
-  /** Writes what a reply has found into the cells, and returns how many entries it had. */
-  public int takeReply(ByteReader in) {
-    int found = 0;
-    for (int number = in.count(); number > 0; number = in.count(), found++) {
-      takeWalk(in, (number - 1) * WALK_WORDS, cells.words, (int) places.getLong(number - 1));
+  /**
+   * Writes what a reply has found into the cells.
+   *
+   * @param isSure whether the share's slice has all of its records, so that no other need be asked
+   */
+  public void takeReply(Share share, boolean isSure, ByteReader in) {
+    if (isSure) {
+      endWalks(share);
     }
-    for (int number = in.count(); number > 0; number = in.count(), found++) {
+    for (int number = in.count(); number > 0; number = in.count()) {
+      int walk = share.walks.getInt(number - 1);
+      takeWalk(in, walk * WALK_WORDS, cells.words, (int) places.getLong(walk));
+    }
+    IntArrayList found = new IntArrayList(share.sends.size());
+    for (int number = in.count(); number > 0; number = in.count()) {
+      int at = share.sends.getInt(number - 1);
+      found.add(at);
       long key = in.int64();
-      long send = Math.abs(sends.set(number - 1, Stamp.NONE)) - in.varint();
-      long served = receives.getLong(RECEIVE_WORDS * number - 1);
+      long send = Math.abs(sends.getLong(at)) - in.varint();
+      long served = receives.getLong(RECEIVE_WORDS * at + 2);
       if (key != 0 && (served == 0 || served == key)) {
         LongArrayList own = lateReceives[Keys.partition(key)];
         own.add(key);
         own.add(send);
-        own.addElements(own.size(), receives.elements(), RECEIVE_WORDS * (number - 1), 2);
+        own.addElements(own.size(), receives.elements(), RECEIVE_WORDS * at, 2);
       }
     }
-    keepUnfinished(walks, WALK_WORDS, 1, places, 1);
-    keepUnfinished(sends, 1, 0, receives, RECEIVE_WORDS);
-    return found + effects.takeReply(in) + steps.takeReply(in);
+    endSends(isSure ? share.sends : found);
+    effects.takeReply(share.effects, in);
   }
 
   private void takeWalk(ByteReader in, int walk, long[] words, int cell) {
@@ -214,10 +292,5 @@ public final class OpenWitnesses {
 
   public LongArrayList[] lateReceives() {
     return lateReceives;
-  }
-
-  /** Many causes are timers of long ago, which would be sent to each slice in vain. */
-  static boolean mayFind(PieceTable table, long earlierRecord) {
-    return table.seemsWithin(earlierRecord, 2 * SLICES_BACK_MAX);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.wire.Slices;
 import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.wire.BatchValues;
@@ -35,7 +36,7 @@ final class Receivers {
       receives = new int[firstOf.length];
     }
     count = 0;
-    latest = sliceEnd + Cell.FIRST_RECEIVE_WITHIN / 2;
+    latest = sliceEnd + Cell.FIRST_RECEIVE_WITHIN - (OpenWitnesses.SENDS_REACH + 1) * Slices.MICROS;
   }
 
   /** Takes the records that receive a message in their actor's own order, and are not tentative. */
@@ -77,7 +78,7 @@ final class Receivers {
 
   private void noteEarlier(Records records, int receive, long hop, OpenWitnesses open) {
     long cause = records.cause(receive);
-    if (records.table.isEarlier(cause) && OpenWitnesses.mayFind(records.table, cause)) {
+    if (records.table.isEarlier(cause) && records.mayFind(cause)) {
       long actor = records.hops.actor(receive);
       if ((hop & Hops.RECEIVES_CAUSE) != 0) {
         open.addReceive(cause, records.id(receive), actor);

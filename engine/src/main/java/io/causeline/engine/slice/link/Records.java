@@ -65,6 +65,9 @@ public final class Records {
   /** Two words for each actor of each piece: its identity, and its piece above its id's place. */
   private long[] actors = new long[64];
 
+  /** So many slices back, a cause is still worth following. */
+  int reach = OpenWitnesses.USUAL_REACH;
+
   private int actorCount;
   private int firstPiece;
   private long pieceBytes;
@@ -237,6 +240,11 @@ public final class Records {
   /** The {@link io.causeline.wire.Keys#code} of the actor's id. */
   public long idCode(int position) {
     return valuesOf(position).code(idPlace(position));
+  }
+
+  /** Many causes are timers of long ago, which no witness needs. */
+  boolean mayFind(long earlierRecord) {
+    return table.seemsWithin(earlierRecord, reach);
   }
 
   /** The code that stands for the actor's id, where {@link #idCode} only finds it. */

@@ -34,12 +34,9 @@ final class StepsBack {
   int olderStep;
 
   /** Set by {@link #walk}: no step before the window's is later than this record, or this clock. */
-  long record;
+  private long record;
 
-  long clock;
-
-  /** How many steps the window still has room for if the walk has left the slice, or else -1. */
-  int stepsLeft;
+  private long clock;
 
   /** Returns the use with its distances. Only the pieces up to the event's need be decoded. */
   long addTo(long use, Records records, int position, int steps) {
@@ -48,13 +45,12 @@ final class StepsBack {
   }
 
   /** Goes back from a record, past so many of its actor's steps. */
-  void walk(Records records, int position, int steps) {
+  private void walk(Records records, int position, int steps) {
     int at = position;
     int room = steps;
     int piece = records.table.pieceOf(at);
     record = records.table.id(piece, at);
     olderStep = PieceTable.ELSEWHERE;
-    stepsLeft = -1;
     for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
       clock = records.clock(at);
       long previous = records.previous(at);
@@ -75,7 +71,6 @@ final class StepsBack {
       int before = records.table.position(previous);
       if (before == PieceTable.ELSEWHERE || !records.has(before)) {
         clock = Math.min(clock, records.table.pieces[piece].header().latestEarlier());
-        stepsLeft = room;
         return;
       }
       at = before;
