@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Check;
@@ -19,6 +20,7 @@ public final class JudgedPartition {
   public final int partition;
   public final Coverage coverage;
   public final Watches watches = new Watches();
+  public final RecentSteps recentSteps = new RecentSteps();
   public final EndedHistories ended = new EndedHistories();
   public final HeldBack heldBack = new HeldBack();
   public final KeptSuspects keptSuspects = new KeptSuspects();

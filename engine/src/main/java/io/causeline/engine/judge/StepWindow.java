@@ -89,10 +89,33 @@ final class StepWindow {
       return Answer.YES;
     } else if (!orders.asks) {
       return Answer.UNKNOWN;
+    } else if (!row.is(cell, Cell.ON_STRAND) && tookFewSteps(trial, clock + trial.skew)) {
+      return Answer.YES;
     }
     long code =
         trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.stepperCode(), row.id(cell)));
     return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
+  }
+
+  /** Whether step N+1 has surely not begun by the frontier, and nothing has been counted yet. */
+  boolean isSurelyOpen(Trial trial) {
+    return !row.useIs(trial.use, Use.WATCHING)
+        && read(trial).equals(Count.NONE)
+        && tookFewSteps(trial, key.moment.frontier());
+  }
+
+  /** Whether the outlines show at most N steps from the trigger on, over all incarnations. */
+  private boolean tookFewSteps(Trial trial, long until) {
+    long from = earliestAfter(trial);
+    return !trial.check.asksAgainLater
+        && key.scope.recentSteps.tookAtMost(
+            trial.check.clause.withinSteps(),
+            trial.stepper().address(),
+            from,
+            until,
+            key.plan.edition().version())
+        && uncountable(trial, from, until) == null
+        && !key.coverage.lacksLinks(from, until);
   }
 
   /** A busy actor takes many steps while the trigger's message is on its way to it. */

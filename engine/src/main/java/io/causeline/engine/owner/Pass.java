@@ -312,6 +312,7 @@ final class Pass {
     nextSlice = moment.lastSlice() + 1;
     rows.moveTo(moment.lastSlice());
 
+    scope.recentSteps.add(outline, delivery.stepped());
     LongLinkedOpenHashSet woken = wake(delivery);
     ByteReader in = delivery.cellsOf(scope.partition);
     int receiveWords = worker.read(in);

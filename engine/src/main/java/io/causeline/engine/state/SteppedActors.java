@@ -1,24 +1,72 @@
 package io.causeline.engine.state;
 
+import io.causeline.engine.protocol.Outline;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * The fingerprints of the actors that have stepped in one slice. Few are watched, so a filter that
- * rules those out costs far less to make than a set of them all.
+ * The actors that have stepped in one slice, and how often. Few are watched, so a filter that rules
+ * those out costs far less to make than a table of them all. Each is made when it is first needed.
+ * Threads may share it.
  */
 public final class SteppedActors {
   private final long[] pairs;
 
   /** A fingerprint sets two bits of one word. */
-  private final long[] filter;
+  private final Supplier<long[]> filter = once(this::makeFilter);
+
+  /** Open-addressed, with the sum of each fingerprint's tallies. */
+  private final Supplier<int[]> table = once(this::makeTable);
 
   /** Takes them as an outline has them, two to a word. */
   public SteppedActors(long[] pairs) {
     this.pairs = pairs;
-    filter = new long[HashCommon.nextPowerOfTwo(pairs.length / 2 + 1)];
+  }
+
+  private static <T> Supplier<T> once(Supplier<T> maker) {
+    var made = new AtomicReference<T>();
+    return () -> {
+      T known = made.get();
+      if (known != null) {
+        return known;
+      }
+      synchronized (made) {
+        return made.updateAndGet(first -> first != null ? first : maker.get());
+      }
+    };
+  }
+
+  private long[] makeFilter() {
+    long[] words = new long[HashCommon.nextPowerOfTwo(pairs.length / 2 + 1)];
     for (int at = 0; at < count(); at++) {
-      filter[wordOf(fingerprint(at))] |= bitsOf(fingerprint(at));
+      words[wordOf(words, fingerprint(at))] |= bitsOf(fingerprint(at));
     }
+    return words;
+  }
+
+  private int[] makeTable() {
+    int[] sums = new int[HashCommon.nextPowerOfTwo(3 * pairs.length + 2)];
+    for (int at = 0; at < count(); at++) {
+      int slot = slotOf(sums, fingerprint(at));
+      int steps = Outline.stepsIn(sums[slot]) + Outline.stepsIn(tally(at));
+      sums[slot] = Outline.tally(fingerprint(at), steps);
+    }
+    return sums;
+  }
+
+  /** At least the steps of the actors with this fingerprint, or {@link Outline#MANY_STEPS}. */
+  int stepsOf(int fingerprint) {
+    int[] sums = table.get();
+    return Outline.stepsIn(sums[slotOf(sums, fingerprint)]);
+  }
+
+  private static int slotOf(int[] sums, int fingerprint) {
+    int slot = fingerprint & sums.length - 1;
+    while (sums[slot] != 0 && Outline.fingerprintIn(sums[slot]) != fingerprint) {
+      slot = slot + 1 & sums.length - 1;
+    }
+    return slot;
   }
 
   int count() {
@@ -26,6 +74,10 @@ public final class SteppedActors {
   }
 
   int fingerprint(int at) {
+    return Outline.fingerprintIn(tally(at));
+  }
+
+  private int tally(int at) {
     return (int) (pairs[at >> 1] >>> ((at & 1) * Integer.SIZE));
   }
 
@@ -39,11 +91,12 @@ public final class SteppedActors {
   }
 
   boolean mayHave(int fingerprint) {
-    return (filter[wordOf(fingerprint)] & bitsOf(fingerprint)) == bitsOf(fingerprint);
+    long[] words = filter.get();
+    return (words[wordOf(words, fingerprint)] & bitsOf(fingerprint)) == bitsOf(fingerprint);
   }
 
-  private int wordOf(int fingerprint) {
-    return (fingerprint >>> 12) & (filter.length - 1);
+  private static int wordOf(long[] words, int fingerprint) {
+    return (fingerprint >>> 12) & (words.length - 1);
   }
 
   private static long bitsOf(int fingerprint) {

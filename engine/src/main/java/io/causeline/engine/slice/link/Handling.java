@@ -42,6 +42,10 @@ final class Handling {
   final boolean[] matched;
 
   final RouteTable table;
+
+  /** Its actor's kinds whose steps a window counts, and the same if it may be a step. */
+  final String[] countedKinds;
+
   final String[] steppedKinds;
   final long[] steppedKindCodes;
   final long namedKind;
@@ -83,10 +87,9 @@ final class Handling {
             && type.role.home() != 0
             && !type.role.idComparable()
             && type.role.nature() != Role.Nature.PERSISTENT;
-    steppedKinds =
-        type.role.kinds().stream()
-            .filter(kind -> type.mayBeStep() && plan.steppedKinds().contains(kind))
-            .toArray(String[]::new);
+    countedKinds =
+        type.role.kinds().stream().filter(plan.steppedKinds()::contains).toArray(String[]::new);
+    steppedKinds = type.mayBeStep() ? countedKinds : new String[0];
     steppedKindCodes = Arrays.stream(steppedKinds).mapToLong(Keys::code).toArray();
     hasStepsWithoutId = steppedKinds.length > 0 && !type.role.idComparable();
     traits =

@@ -236,7 +236,8 @@ public final class Linker {
       readSpecial(records, scan.special.at[at], records.table.starts[piece]);
     }
     for (int at = 0; at < scan.lastSteps.count; at++) {
-      indexStep(records, scan.lastSteps.at[at]);
+      int position = scan.lastSteps.at[at];
+      indexStep(records, position, scan.stepsOf(records.actorNumber(position) - firstActor));
     }
     for (int at = 0; at < scan.lastRecords.count; at++) {
       // An incarnation that neither starts nor stops in some time is found by what it does.
@@ -348,6 +349,11 @@ public final class Linker {
     } else {
       long age = records.field(position, 2) instanceof Long millis ? millis : 0;
       announcements.journals.recovered(state, clock, age);
+      // It may continue an actor of another name, whose steps count too.
+      for (String kind : handling.countedKinds) {
+        long address = RecordType.address(kind, records.idCode(position));
+        stepped.add(Outline.tally(Outline.fingerprint(address), Outline.MANY_STEPS));
+      }
     }
     if (state == Keys.UNREADABLE) {
       announcements.widen(Announcement.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
@@ -380,11 +386,11 @@ public final class Linker {
         type.freesName(), records.vertex(position, values), key -> index.addFar(key, position));
   }
 
-  private void indexStep(Records records, int position) {
+  private void indexStep(Records records, int position, int steps) {
     for (long kind : handlings.of(records.typeNumber(position)).steppedKindCodes) {
       long address = RecordType.address(kind, records.idCode(position));
       index.add(RecordIndex.stepsKey(address), position);
-      stepped.add(Outline.fingerprint(address));
+      stepped.add(Outline.tally(Outline.fingerprint(address), steps));
     }
   }
 

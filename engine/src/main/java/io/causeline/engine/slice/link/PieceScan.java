@@ -45,7 +45,10 @@ final class PieceScan {
   /** By the actor's number in the piece: a position, or -1. */
   private int[] lastStepOf = new int[0];
 
-  /** The same by {@link Records#order}. */
+  /** By the same number: how many of its steps a window may count. */
+  private int[] stepsOf = new int[0];
+
+  /** A position or -1, by {@link Records#order}. */
   private int[] lastRecordOf = new int[0];
 
   PieceScan(Handlings handlings, IndexKeys index) {
@@ -90,9 +93,11 @@ final class PieceScan {
     lastRecords.clear(actors);
     if (lastStepOf.length < actors) {
       lastStepOf = new int[2 * actors];
+      stepsOf = new int[2 * actors];
       lastRecordOf = new int[4 * actors];
     }
     Arrays.fill(lastStepOf, 0, actors, -1);
+    Arrays.fill(stepsOf, 0, actors, 0);
     Arrays.fill(lastRecordOf, 0, 2 * actors, -1);
   }
 
@@ -170,12 +175,18 @@ final class PieceScan {
         lastSteps.addIf(1, lastStepOf[actor]);
         lastStepOf[actor] = -1;
       }
-      lastStepOf[actor] +=
-          (position - lastStepOf[actor]) * has(records, position, Handling.COUNTED_STEP);
+      int isStep = has(records, position, Handling.COUNTED_STEP);
+      lastStepOf[actor] += (position - lastStepOf[actor]) * isStep;
+      stepsOf[actor] += isStep;
     }
     for (int actor = 0; actor < actors; actor++) {
       lastSteps.addIf(~lastStepOf[actor] >>> 31, lastStepOf[actor]);
     }
+  }
+
+  /** By the actor's number in the piece that was read last. */
+  int stepsOf(int actor) {
+    return stepsOf[actor];
   }
 
   private void listLastRecords(Records records, int actors) {
