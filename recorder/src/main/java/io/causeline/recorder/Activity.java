@@ -26,6 +26,9 @@ public final class Activity {
   /** While a record is written whose cause is old and on another node, that one's clock; or 0. */
   long dateOfCause;
 
+  /** For the next record only: the clock of the stamp that it receives, if that is all it does. */
+  long sentAt = ActorState.HEARD_NOW;
+
   /** The registration that the records and the clock belong to. */
   int generation;
 

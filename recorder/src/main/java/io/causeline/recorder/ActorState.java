@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.Payload;
@@ -19,6 +20,14 @@ public class ActorState {
   private static final VarHandle FIRST = firstHandle();
   private static final int SEQ_BITS = 40;
   private static final long[] NO_WORDS = {};
+
+  /** For {@link #hear}: the record brings nothing from outside, or may bring anything. */
+  static final long HEARD_NOTHING = 0;
+
+  static final long HEARD_NOW = Long.MAX_VALUE;
+
+  /** With quicker hops than this, the clocks of its own steps tell the monitors nearly as much. */
+  private static final long NEWS_AGE_MIN = 1_000;
 
   public @Nullable String entityType;
   public String id = "";
@@ -64,6 +73,9 @@ public class ActorState {
   public long step;
   public long clock;
   public long latest = Stamp.NONE;
+
+  /** Its {@linkplain io.causeline.wire.BatchWriter#news news}, unless its own clock is earlier. */
+  private long heard = HEARD_NOW;
 
   /** The registration that {@link #latest} and {@link #clock} belong to. */
   public int generation;
@@ -263,5 +275,25 @@ public class ActorState {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("first", e);
     }
+  }
+
+  /**
+   * Call it for each record in its own order, before {@link #clock} moves.
+   *
+   * @param sentAt the clock of the stamp that the record receives
+   */
+  @ForceInline
+  final void hear(long previous, long sentAt) {
+    if (!Stamp.isRecord(previous)) {
+      heard = HEARD_NOW;
+    } else if (sentAt != HEARD_NOTHING) {
+      heard = Math.max(Math.min(heard, clock), sentAt);
+    }
+  }
+
+  /** The news for a step that follows this record, or 0 if it is not worth a word. */
+  @ForceInline
+  final long newsAfter(long previous) {
+    return heard < clock - NEWS_AGE_MIN && Stamp.isRecord(previous) ? heard : 0;
   }
 }

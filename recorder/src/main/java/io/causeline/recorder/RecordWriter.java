@@ -197,6 +197,10 @@ public final class RecordWriter {
     int index = Stamp.index(bits);
     activity.dateOfCause =
         Stamp.isRecord(believed) && isOldElsewhere(node, cause, sentAt) ? sentAt : 0;
+    boolean receives = kind == RecordKind.STEP || kind == RecordKind.JOIN || kind == RecordKind.WAIT;
+    if (receives && Stamp.isRecord(believed) && !(message instanceof Marked)) {
+      activity.sentAt = sentAt;
+    }
     if (hold == null) {
       write(node, context, activity, actor, kind, reading, message, believed, index);
     } else {
@@ -627,12 +631,22 @@ public final class RecordWriter {
     payload.holding = holding;
     long dateOfCause = activity.dateOfCause;
     activity.dateOfCause = 0;
+    boolean goesOn =
+        (kind == RecordKind.SEND || (kind == RecordKind.ASIDE && message == null))
+            && Stamp.isRecord(cause)
+            && cause == activity.head;
+    long sentAt = goesOn ? ActorState.HEARD_NOTHING : activity.sentAt;
+    activity.sentAt = ActorState.HEARD_NOW;
     try {
       reading.pack(actor, message, payload);
     } finally {
       payload.inUse = false;
     }
-    payload.endWithDate(dateOfCause);
+    boolean tellsNews = kind == RecordKind.STEP && reading.role.stepsCount && dateOfCause == 0;
+    payload.endWithDate(tellsNews ? -actor.newsAfter(activity.latest) : dateOfCause);
+    if (!activity.onStrand) {
+      actor.hear(activity.latest, sentAt);
+    }
     long seq =
         node.ring().write(kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
     holdIfExited();

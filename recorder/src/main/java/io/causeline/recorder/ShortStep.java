@@ -27,11 +27,15 @@ public abstract class ShortStep {
   private static final int ASIDE_FLAGS = RecordKind.ASIDE.ordinal();
   private static final int UNDECIDED = Hold.OPEN | Hold.TENTATIVE;
 
+  /** Stands for the message of an aside that only gives a send its line. */
+  private static final Object NO_MESSAGE = new Object();
+
   // As in an Activity.
   private long head;
   private long latest;
   private long clock;
   private int sends;
+  private long sentAt;
 
   // As in a Hold. The word is 0 unless the step is tentative.
   private long heldWord;
@@ -92,7 +96,7 @@ public abstract class ShortStep {
 
   @ForceInline
   private boolean enter(Registration in, ActorState actor, long id, long bits) {
-    long sentAt = Stamp.clock(bits);
+    sentAt = Stamp.clock(bits);
     if (actor.generation != in.generation()
         || !Stamp.isRecord(id)
         || !RecordWriter.isBelieved(in, id, sentAt, actor.clock)
@@ -187,7 +191,7 @@ public abstract class ShortStep {
       return false;
     }
     Reading line = recordWriter.asideBefore(current.registration(), reading, site);
-    if (line != null && !write(recordWriter, ASIDE_FLAGS, actor, line, message, head, Stamp.OWN)) {
+    if (line != null && !write(recordWriter, ASIDE_FLAGS, actor, line, NO_MESSAGE, head, Stamp.OWN)) {
       reading.sources().refund(site);
       return false;
     }
@@ -269,6 +273,7 @@ public abstract class ShortStep {
 
   /** As {@link Ring#write}, for a record in the actor's own order. */
   @DontInline
+  @SuppressWarnings("ReferenceEquality") // The stand-in for no message is known by its identity.
   private boolean write(
       RecordWriter recordWriter,
       int kind,
@@ -285,6 +290,10 @@ public abstract class ShortStep {
     } else {
       reading.packFields(message, packed);
     }
+    long news = kind == STEP_FLAGS && reading.role.stepsCount ? actor.newsAfter(latest) : 0;
+    if (news != 0) {
+      packed.endWithDate(-news);
+    }
     Registration in = requireNonNull(node);
     Ring ring = in.ring();
     // A class loader may have run, and its hooks have taken the step over.
@@ -293,9 +302,14 @@ public abstract class ShortStep {
       return false;
     }
     try {
+      if (kind == STEP_FLAGS) {
+        actor.hear(latest, sentAt);
+      } else if (kind == ASIDE_FLAGS && message != NO_MESSAGE) {
+        actor.hear(latest, ActorState.HEARD_NOW);
+      }
       long step = actor.step + (kind == STEP_FLAGS ? 1 : 0);
       long header = ring.fill(position, actor, step, cause, latest, packed);
-      header |= reading.headerBits() | kind;
+      header |= reading.headerBits() | kind | (news == 0 ? 0 : Ring.DATED);
       if (heldWord != 0) {
         heldWord = packed.words[0];
         heldAt = position;

@@ -9,6 +9,8 @@ package io.causeline.wire;
  * varint   how many values there are: one id for each actor, and each record's fields
  * columns  those below, in their order. A record's {@link Form} says in which it has a number
  * bytes    the values that are no small whole numbers, as {@link ValueWriter} lays them out
+ * columns  {@link #newsGaps} and {@link #newsAges}. Earlier releases wrote zeros here, which say
+ *          that both are empty, and they read no further than the values
  * zeros    {@link Column#SLACK} of them, or more: a batch has a byte for each record and value
  * </pre>
  *
@@ -56,6 +58,12 @@ final class Columns {
 
   final Column wholes = new Column();
   final Column templates = new Column();
+
+  /** For each step that has {@linkplain BatchWriter#news news}: back to the last such, or the first record. */
+  final Column newsGaps = new Column();
+
+  /** The step's clock less its news. */
+  final Column newsAges = new Column();
 
   private final Column[] all = {
     forms,

@@ -78,7 +78,10 @@ final class StepWindow {
     }
     long earliest = earliestAfter(trial, row.id(cell));
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
-    if (clock - Use.microsBack(row.use(use)) < earliest
+    long olderThrough = clock - Use.microsBack(row.use(use));
+    if ((row.useIs(use, Use.BY_NEWS)
+            ? olderThrough < earliestAfter(trial) && isInAnotherOrder(trial.cell, cell)
+            : olderThrough < earliest)
         || (early == 0
             && lastOlderStep <= trial.record
             && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
@@ -95,6 +98,22 @@ final class StepWindow {
     long code =
         trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.stepperCode(), row.id(cell)));
     return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
+  }
+
+  /** What an actor has heard says nothing of what it did itself. */
+  private boolean isInAnotherOrder(int trigger, int cell) {
+    if (row.is(trigger, Cell.ON_STRAND) || Stamp.node(row.id(trigger)) != Stamp.node(row.id(cell))) {
+      return true;
+    }
+    // One actor's identity changes with the form of its id, and its kind while it is set up.
+    Role one = key.type(trigger).role;
+    Role other = key.type(cell).role;
+    return !one.provisional()
+        && !other.provisional()
+        && Identities.namesakes(row.actor(trigger)) != Identities.namesakes(row.actor(cell))
+        && (one.kind().equals(other.kind())
+            ? one.idComparable() && one.equals(other)
+            : !one.lacksKind() && !other.lacksKind());
   }
 
   /** Whether step N+1 has surely not begun by the frontier, and nothing has been counted yet. */

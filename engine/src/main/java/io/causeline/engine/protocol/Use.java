@@ -37,6 +37,12 @@ public final class Use {
   /** This start of a history may follow an end that has freed the key's earlier events. */
   public static final long FOLLOWS_END = UNMATCHED;
 
+  /**
+   * The older steps may be later than the microseconds back say. But all that led to them from
+   * outside their actor's own order lies so far back.
+   */
+  public static final long BY_NEWS = UNMATCHED;
+
   private static final long SLOT_MASK = (1L << Slot.BITS) - 1;
   private static final int STATE_MASK = 7;
   private static final int RECORDS_SHIFT = 27;

@@ -48,6 +48,10 @@ final class Recording {
     @Nullable Shape shape;
     final List<@Nullable Object> values = new ArrayList<>();
     long clock;
+
+    /** What the recorder said. */
+    long news;
+
     boolean provisional;
 
     /** Its id as sent, or {@link Stamp#UNKNOWN} if it is dropped. */
@@ -67,6 +71,7 @@ final class Recording {
       cause = reader.cause(at);
       causeIndex = reader.causeIndex(at);
       clock = reader.clock(at);
+      news = reader.news(at);
     }
   }
 
@@ -85,6 +90,12 @@ final class Recording {
             read(node, batches.get(node));
           }
         });
+    var news = new News(this);
+    for (Entry entry : nodes.stream().flatMap(List::stream).toList()) {
+      if (entry.news < news.before(entry)) {
+        throw new IllegalStateException("a step's news leaves out something that its actor heard");
+      }
+    }
   }
 
   Entry entry(long record) {

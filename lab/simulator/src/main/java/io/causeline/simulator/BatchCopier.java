@@ -119,6 +119,7 @@ final class BatchCopier {
         kind, clock, actor, reader.role(at), id, reader.step(at), reader.onStrand(at), previous);
     Shape shape = reader.shape(at);
     writer.cause(cause, reader.causeIndex(at)).message(shape);
+    writer.news(reader.news(at) + copy.shiftMicros());
     for (int field = 0; shape != null && field < shape.fields().size(); field++) {
       Object value = valueAt(reader.fieldsPlace(at) + field);
       if (shape.mark() != Mark.NONE && value instanceof Long number) {

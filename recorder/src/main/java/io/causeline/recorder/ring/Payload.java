@@ -53,7 +53,7 @@ public final class Payload extends Values.InWords {
   /** The flags of a record that has a {@link Hold}, for whose word its first one is kept; or 0. */
   public int holding;
 
-  /** Whether the last word is the clock of the record's cause. */
+  /** Whether the last word is a {@linkplain RingReader#date date}. */
   boolean isDated;
 
   /** Where the ring has put such a record. */
@@ -75,7 +75,7 @@ public final class Payload extends Values.InWords {
     words[at++] = word;
   }
 
-  /** Ends the words with the clock of the record's cause, or with 0 leaves that out. */
+  /** Ends the words with a {@linkplain RingReader#date date}, or with 0 leaves that out. */
   public void endWithDate(long clock) {
     isDated = clock != 0;
     if (isDated) {

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * payload   3 words: [a hold] [the reading's definition] [an identity] the actor's id, fields
  * </pre>
  *
- * If the record is dated, the last word of its overflow is the clock of its cause.
+ * If the record is dated, the last word of its overflow is the clock of its cause, or its actor's
+ * {@linkplain io.causeline.wire.BatchWriter#news news}, negated.
  */
 public final class Ring {
   /** What {@link #write} returns when there is no room. */
@@ -60,6 +61,7 @@ public final class Ring {
   public static final int ASSIGNMENT_SHIFT = 8;
   public static final int READING_SHIFT = 16;
   static final int DATED_SHIFT = 37;
+  public static final long DATED = 1L << DATED_SHIFT;
   static final int OVERFLOW_SHIFT = 38;
   public static final int READINGS_MAX = 1 << (DATED_SHIFT - READING_SHIFT);
   static final int LAP_SHIFT = 54;
@@ -173,7 +175,7 @@ public final class Ring {
       long step = Math.min(stepsBefore, actor.step) + (kind == RecordKind.STEP ? 1 : 0);
       long header = fill(position, actor, step, cause, activity.latest, payload);
       header |= (reading == null ? 0 : reading.headerBits()) | kind.ordinal();
-      header |= payload.isDated ? 1L << DATED_SHIFT : 0;
+      header |= payload.isDated ? DATED : 0;
       activity.clock = clock.notBefore(activity.clock);
       long tick = Stamp.tick(activity.clock, causeIndex);
       publish(position, tick, header | (activity.onStrand ? ON_STRAND : 0));

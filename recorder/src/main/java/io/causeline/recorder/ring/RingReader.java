@@ -263,9 +263,9 @@ public final class RingReader {
     return run[at + Ring.CAUSE];
   }
 
-  /** The clock of a cause that is old and on another node; otherwise 0. */
-  public long dateOfCause() {
-    return (header & 1L << Ring.DATED_SHIFT) == 0
+  /** The clock of a cause that is old and on another node, or the actor's news negated, or 0. */
+  public long date() {
+    return (header & Ring.DATED) == 0
         ? 0
         : payload.words[INLINE_WORDS + overflowOf(header) - 1];
   }

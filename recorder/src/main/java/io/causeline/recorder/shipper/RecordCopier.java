@@ -248,8 +248,11 @@ final class RecordCopier {
     int index = Stamp.index(tick);
     long cause = possibleCause(ring.cause(), tick, record);
     writer.cause(cause, index).message(reading.shape);
-    if (ring.dateOfCause() != 0 && Stamp.isRecord(cause)) {
-      writer.dateCause(cause, ring.dateOfCause());
+    long date = ring.date();
+    if (date < 0) {
+      writer.news(-date);
+    } else if (date > 0 && Stamp.isRecord(cause)) {
+      writer.dateCause(cause, date);
     }
     for (boolean hashed : reading.hashed) {
       writer.value(hashed ? known.hash.of(payload.take()) : payload);

@@ -85,6 +85,11 @@ public final class Decoder {
     }
   }
 
+  /** As {@link BatchReader#news}, by a record's place in the piece that was decoded last. */
+  long news(int place) {
+    return reader.news(place);
+  }
+
   private void put(Records into, int start, int count, int firstActor) {
     long[] formWords = reader.formNotes(2);
     for (int at = 0; (at = putKnown(into, start, at, count, firstActor, formWords)) < count; ) {

@@ -74,6 +74,7 @@ public final class Linker {
   public Linker(RecordTypes types, long searchMicros) {
     this.searchMicros = searchMicros;
     decoder = new Decoder(types);
+    cells.stepsBack.newsInPiece = decoder::news;
     handlings = new Handlings(types);
     scan = new PieceScan(handlings, index);
   }

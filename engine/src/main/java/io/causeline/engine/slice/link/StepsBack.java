@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import java.util.function.IntToLongFunction;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
@@ -38,10 +39,19 @@ final class StepsBack {
 
   private long clock;
 
-  /** Returns the use with its distances. Only the pieces up to the event's need be decoded. */
+  /** The oldest news of the window's steps. */
+  private long news;
+
+  /** By a record's place in the piece that was decoded last. */
+  IntToLongFunction newsInPiece = place -> Long.MAX_VALUE;
+
+  /** Returns the use with its distances. The event's piece must be the last that was decoded. */
   long addTo(long use, Records records, int position, int steps) {
     walk(records, position, steps);
-    return Use.withStepsBack(use, records.id(position) - record, records.clock(position) - clock);
+    return Use.withStepsBack(
+        news < clock ? use | Use.BY_NEWS : use,
+        records.id(position) - record,
+        records.clock(position) - Math.min(news, clock));
   }
 
   /** Goes back from a record, past so many of its actor's steps. */
@@ -50,6 +60,8 @@ final class StepsBack {
     int room = steps;
     int piece = records.table.pieceOf(at);
     record = records.table.id(piece, at);
+    int first = records.table.starts[piece];
+    news = Long.MAX_VALUE;
     olderStep = PieceTable.ELSEWHERE;
     for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
       clock = records.clock(at);
@@ -62,6 +74,8 @@ final class StepsBack {
       } else if (!Stamp.isRecord(previous)) {
         return;
       }
+      long heard = at < first ? clock : newsInPiece.applyAsLong(at - first);
+      news = heard < clock ? Math.min(news, heard) : news;
       long back = record - previous;
       record = previous;
       if (back <= at - records.table.starts[piece]) {
