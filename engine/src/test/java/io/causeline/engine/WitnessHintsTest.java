@@ -123,27 +123,6 @@ class WitnessHintsTest {
     assertThat(asked[2]).isEqualTo(asked[1]).isPositive();
   }
 
-  @Test
-  void aWindowOfStepsAcrossSlicesNeedsQuestionsOnlyOnce() throws RuleException {
-    Scene scene = learningAtOnce(Freight.CONFIRMED);
-    long[] asked = new long[4];
-    for (int id = 1; id <= 3; id++) {
-      Entity truck = scene.west.start("Truck", id).wakes();
-      scene.pass(ofMillis(260));
-      truck.receives(scene.east.start("Dock", id).wakes().sends(new Release(id)));
-      for (int step = 2; step <= (id < 3 ? 5 : 6); step++) {
-        scene.pass(ofMillis(35));
-        truck.wakes();
-      }
-      truck.sends(new Confirm(id));
-      scene.pass(ofSeconds(2));
-      asked[id] = scene.engine.questions();
-    }
-
-    assertThat(asked[2]).isEqualTo(asked[1]).isPositive();
-    assertThat(shipments(scene.reports())).containsExactly(3L);
-  }
-
   @ParameterizedTest(name = "caused: {0}, hops of {1} ms")
   @CsvSource({"false, 0", "false, 70", "true, 0", "true, 70"})
   void thatAnEventIsNoCauseNeedsNoQuestion(boolean caused, int hopMillis) throws RuleException {

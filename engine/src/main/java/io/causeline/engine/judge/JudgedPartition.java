@@ -29,6 +29,9 @@ public final class JudgedPartition {
 
   public final ShownSuspects suspects;
 
+  /** Until then it takes hops for slow, and its rows keep the paths between their events. */
+  public long slowHopsUntil;
+
   /** Whether this is a second pass, which has yet to catch up with the first. */
   public boolean isLate;
 

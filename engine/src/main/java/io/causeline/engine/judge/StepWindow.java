@@ -92,7 +92,7 @@ final class StepWindow {
       return Answer.YES;
     } else if (!orders.asks) {
       return Answer.UNKNOWN;
-    } else if (!row.is(cell, Cell.ON_STRAND) && tookFewSteps(trial, clock + trial.skew)) {
+    } else if (!row.is(cell, Cell.ON_STRAND) && tookFewSteps(trial, clock + trial.skew, false)) {
       return Answer.YES;
     }
     long code =
@@ -118,21 +118,26 @@ final class StepWindow {
 
   /** Whether step N+1 has surely not begun by the frontier, and nothing has been counted yet. */
   boolean isSurelyOpen(Trial trial) {
+    Role role = key.type(trial.cell).role;
+    boolean isAnothers =
+        row.is(trial.cell, Cell.ON_STRAND)
+            || !(role.lacksKind() || role.kinds().contains(trial.check.steppedKind()));
     return !row.useIs(trial.use, Use.WATCHING)
         && read(trial).equals(Count.NONE)
-        && tookFewSteps(trial, key.moment.frontier());
+        && tookFewSteps(trial, key.moment.frontier(), isAnothers);
   }
 
   /** Whether the outlines show at most N steps from the trigger on, over all incarnations. */
-  private boolean tookFewSteps(Trial trial, long until) {
+  private boolean tookFewSteps(Trial trial, long until, boolean byNews) {
     long from = earliestAfter(trial);
     return !trial.check.asksAgainLater
+        && key.scope.recentSteps.covers(key.plan.edition().version(), until)
         && key.scope.recentSteps.tookAtMost(
             trial.check.clause.withinSteps(),
             trial.stepper().address(),
             from,
             until,
-            key.plan.edition().version())
+            byNews)
         && uncountable(trial, from, until) == null
         && !key.coverage.lacksLinks(from, until);
   }

@@ -10,7 +10,7 @@ import io.causeline.engine.state.Rows;
 /**
  * Keeps the cells that no rule needs any more, but that witnesses lead through. An {@link
  * Cell#EFFECT} stays for as long as its event does. Other rules' events make rows longer, so they
- * stay only behind the events of a clause that has often missed them, and only while their path
+ * stay only while hops are slow or a clause has often missed them, and only while their path
  * grows. See journal/decisions/witnesses-on-demand.md.
  */
 final class Waypoints {
@@ -18,6 +18,8 @@ final class Waypoints {
 
   /** No cell names a parent that is much older than this. */
   private static final long PAUSE_MAX = 3 * SECOND / 2;
+
+  private static final long SLOW_PAUSE_MAX = 6 * SECOND;
 
   private static final long PATH_MICROS_MAX = Timing.PROMISE;
 
@@ -34,6 +36,9 @@ final class Waypoints {
   /** By slot: whether paths from its events are kept. It is empty if none are. */
   private boolean[] keepsPaths = new boolean[0];
 
+  /** The same while hops are slow, when a parent would be gone before its child has come. */
+  private boolean[] needsOrder = new boolean[0];
+
   Waypoints(Key key) {
     this.key = key;
     row = key.row;
@@ -46,11 +51,13 @@ final class Waypoints {
   long keep() {
     long now = key.moment.frontier();
     review(now);
-    long from = keepsPaths.length == 0 ? Rows.NEVER : startOfPaths(now);
+    boolean hopsAreSlow = now < key.scope.slowHopsUntil;
+    boolean[] bySlot = hopsAreSlow ? needsOrder : keepsPaths;
+    long from = bySlot.length == 0 ? Rows.NEVER : startOfPaths(bySlot, now);
     if (from == Rows.NEVER && !row.hasUnusedCell()) {
       return Rows.NEVER;
     }
-    long until = latestClock() + PAUSE_MAX;
+    long until = latestClock() + (hopsAreSlow ? SLOW_PAUSE_MAX : PAUSE_MAX);
     boolean keepsPath = false;
     for (int number = 0; number < row.cellCount; number++) {
       int cell = row.cellAt(number);
@@ -74,19 +81,21 @@ final class Waypoints {
     if (now / SECOND != reviewedSecond) {
       reviewedSecond = now / SECOND;
       boolean[] bySlot = new boolean[key.plan.slots().size() + 1];
+      needsOrder = new boolean[bySlot.length];
       boolean any = false;
       for (Slot slot : key.plan.slots()) {
         bySlot[slot.id] = slot.check != null && key.misses.needsLongPaths(slot.check, now);
+        needsOrder[slot.id] = slot.needsOrder() || slot.needsFirstReceive;
         any |= bySlot[slot.id];
       }
       keepsPaths = any ? bySlot : new boolean[0];
     }
   }
 
-  private long startOfPaths(long now) {
+  private long startOfPaths(boolean[] bySlot, long now) {
     long first = Rows.NEVER;
     for (int use = 0; use < row.useCount; use++) {
-      if (row.slot(use) < keepsPaths.length && keepsPaths[row.slot(use)]) {
+      if (row.slot(use) < bySlot.length && bySlot[row.slot(use)]) {
         first = Math.min(first, row.clock(row.cellOf(use)));
       }
     }

@@ -117,7 +117,7 @@ final class Delivery {
   /** The fingerprints of the actors that have stepped. Any thread may ask. */
   synchronized SteppedActors stepped() {
     if (stepped == null) {
-      stepped = new SteppedActors(outline.stepped());
+      stepped = new SteppedActors(outline);
     }
     return stepped;
   }

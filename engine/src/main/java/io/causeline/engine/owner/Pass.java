@@ -312,6 +312,7 @@ final class Pass {
     nextSlice = moment.lastSlice() + 1;
     rows.moveTo(moment.lastSlice());
 
+    scope.slowHopsUntil = outline.hasSlowHops() ? frontier + Timing.PROMISE : scope.slowHopsUntil;
     scope.recentSteps.add(outline, delivery.stepped());
     LongLinkedOpenHashSet woken = wake(delivery);
     ByteReader in = delivery.cellsOf(scope.partition);

@@ -33,19 +33,24 @@ public final class RecentSteps {
     }
   }
 
+  /** Whether they were counted under this version of the rules, up to this time. */
+  public boolean covers(int version, long until) {
+    return version == rulesVersion && Slices.of(until) <= lastSlice;
+  }
+
   /**
    * Whether all actors with an address surely took no more steps between two clocks.
    *
-   * @param version that of the rules which count those actors' steps
+   * @param byNews whether to leave out the steps of an actor that had heard nothing of that time
    */
-  public boolean tookAtMost(int steps, long address, long from, long until, int version) {
-    if (version != rulesVersion || Slices.of(until) > lastSlice) {
-      return false;
-    }
+  public boolean tookAtMost(int steps, long address, long from, long until, boolean byNews) {
+    int fingerprint = Outline.fingerprint(address);
     int left = steps;
     for (Taken slice : taken) {
-      int own =
-          slice.slice > Slices.of(until) ? 0 : slice.actors.stepsOf(Outline.fingerprint(address));
+      int own = slice.slice > Slices.of(until) ? 0 : slice.actors.stepsOf(fingerprint);
+      if (byNews && own > 1 && slice.actors.newsOf(fingerprint) < from) {
+        return left > 0;
+      }
       left -= own;
       if (left < 0 || own == Outline.MANY_STEPS) {
         return false;

@@ -1,5 +1,9 @@
 package io.causeline.engine.state;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import io.causeline.engine.protocol.Outline;
 import java.util.function.Supplier;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,6 +16,8 @@ import it.unimi.dsi.fastutil.HashCommon;
  */
 public final class SteppedActors {
   private final long[] pairs;
+  private final long[] heard;
+  private final long latest;
 
   /** A fingerprint sets two bits of one word. */
   private final Supplier<long[]> filter = once(this::makeFilter);
@@ -19,9 +25,16 @@ public final class SteppedActors {
   /** Open-addressed, with the sum of each fingerprint's tallies. */
   private final Supplier<int[]> table = once(this::makeTable);
 
-  /** Takes them as an outline has them, two to a word. */
-  public SteppedActors(long[] pairs) {
+  private final Supplier<Int2LongMap> news = once(this::makeNews);
+
+  public SteppedActors(Outline outline) {
+    this(outline.stepped(), outline.heard(), outline.extent().latest());
+  }
+
+  SteppedActors(long[] pairs, long[] heard, long latest) {
     this.pairs = pairs;
+    this.heard = heard;
+    this.latest = latest;
   }
 
   private static <T> Supplier<T> once(Supplier<T> maker) {
@@ -53,6 +66,26 @@ public final class SteppedActors {
       sums[slot] = Outline.tally(fingerprint(at), steps);
     }
     return sums;
+  }
+
+  private Int2LongMap makeNews() {
+    Int2LongMap byFingerprint = new Int2LongOpenHashMap(heard.length);
+    for (long word : heard) {
+      byFingerprint.put((int) (word >>> Integer.SIZE), latest - (int) word);
+    }
+    // With a second tally, it is not known which step was the last.
+    IntSet seen = new IntOpenHashSet(heard.length);
+    for (int at = 0; at < count() && heard.length > 0; at++) {
+      if (byFingerprint.containsKey(fingerprint(at)) && !seen.add(fingerprint(at))) {
+        byFingerprint.remove(fingerprint(at));
+      }
+    }
+    return byFingerprint;
+  }
+
+  /** The news of the last step that an actor with this fingerprint took, or the greatest time. */
+  long newsOf(int fingerprint) {
+    return news.get().getOrDefault(fingerprint, Long.MAX_VALUE);
   }
 
   /** At least the steps of the actors with this fingerprint, or {@link Outline#MANY_STEPS}. */

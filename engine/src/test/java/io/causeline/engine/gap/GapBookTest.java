@@ -56,6 +56,8 @@ class GapBookTest {
         announcements,
         new long[0],
         new long[0],
-        List.of());
+        new long[0],
+        List.of(),
+        false);
   }
 }

@@ -153,7 +153,9 @@ class RecentStatesTest {
         List.of(reached),
         new long[0],
         new long[0],
-        List.of());
+        new long[0],
+        List.of(),
+        false);
   }
 
   private static Outline lackingANode(long slice) {
@@ -167,7 +169,9 @@ class RecentStatesTest {
         List.of(),
         new long[0],
         new long[0],
-        List.of());
+        new long[0],
+        List.of(),
+        false);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -53,6 +54,9 @@ public final class Linker {
   private final Handlings handlings;
   private final PieceScan scan;
   private final IntArrayList stepped = new IntArrayList();
+
+  /** A fingerprint and its news, and so on, where triggers would otherwise have to count steps. */
+  private final LongArrayList heard = new LongArrayList();
 
   /** The journals' marks, as {@link Edges}. */
   private final LongArrayList marks = new LongArrayList();
@@ -224,6 +228,7 @@ public final class Linker {
     handlings.beginSlice(plan);
     index.clear();
     stepped.clear();
+    heard.clear();
     marks.clear();
     fates.clear();
     announcements = new Announcements();
@@ -238,7 +243,7 @@ public final class Linker {
     }
     for (int at = 0; at < scan.lastSteps.count; at++) {
       int position = scan.lastSteps.at[at];
-      indexStep(records, position, scan.stepsOf(records.actorNumber(position) - firstActor));
+      indexStep(records, position, scan.stepsOf(records.actorNumber(position) - firstActor), decoder.news(position - records.table.starts[piece]));
     }
     for (int at = 0; at < scan.lastRecords.count; at++) {
       // An incarnation that neither starts nor stops in some time is found by what it does.
@@ -387,11 +392,15 @@ public final class Linker {
         type.freesName(), records.vertex(position, values), key -> index.addFar(key, position));
   }
 
-  private void indexStep(Records records, int position, int steps) {
+  private void indexStep(Records records, int position, int steps, long news) {
     for (long kind : handlings.of(records.typeNumber(position)).steppedKindCodes) {
       long address = RecordType.address(kind, records.idCode(position));
       index.add(RecordIndex.stepsKey(address), position);
       stepped.add(Outline.tally(Outline.fingerprint(address), steps));
+      if (steps > 1 && news < records.clock(position) - Timing.STEPS_COUNTED_AFTER) {
+        heard.add(Outline.fingerprint(address));
+        heard.add(news);
+      }
     }
   }
 
@@ -428,12 +437,23 @@ public final class Linker {
             retentionMicros,
             announcements.all(),
             fingerprints,
+            newsAges(sealed.latest()),
             announcements.crossings.writes.words(records),
-            fates)
+            fates,
+            cells.receivers.showSlowHops())
         .write(out);
     ByteWriter legend = new ByteWriter();
     Renumbering.write(legend, routed, plan, retired -> false);
     return out.blob(legend.toArray()).toArray();
+  }
+
+  private long[] newsAges(long latest) {
+    long[] ages = new long[heard.size() / 2];
+    for (int at = 0; at < ages.length; at++) {
+      long age = Math.min(latest - heard.getLong(2 * at + 1), Integer.MAX_VALUE);
+      ages[at] = heard.getLong(2 * at) << Integer.SIZE | age;
+    }
+    return ages;
   }
 
   /** An entity is known by its id, so one that is absent or hashed anew hides its hand-offs. */

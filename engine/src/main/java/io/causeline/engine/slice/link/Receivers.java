@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the first receives of a slice's events. One thread uses it. */
 final class Receivers {
+  private static final int RECEIVES_TO_TELL = 32;
+
   private int[] receives = new int[0];
   private int count;
+
+  /** How many of them have a recent cause in an earlier slice. */
+  private int fromEarlier;
 
   /** By an event's position: that of its first receive, or {@link PieceTable#ELSEWHERE}. */
   private int[] firstOf = new int[0];
@@ -54,12 +59,13 @@ final class Receivers {
   /** Call it when all pieces are read. The receives of earlier slices' sends go to {@code open}. */
   void find(Records records, OpenWitnesses open) {
     Arrays.fill(firstOf, 0, records.table.size(), PieceTable.ELSEWHERE);
+    fromEarlier = 0;
     for (int at = count - 1; at >= 0; at--) {
       long hop = records.hops.hop(receives[at]);
       if (Hops.causeAt(hop) != PieceTable.ELSEWHERE) {
         noteHere(records, receives[at], hop);
       } else {
-        noteEarlier(records, receives[at], hop, open);
+        fromEarlier += noteEarlier(records, receives[at], hop, open) ? 1 : 0;
       }
     }
   }
@@ -76,7 +82,7 @@ final class Receivers {
     }
   }
 
-  private void noteEarlier(Records records, int receive, long hop, OpenWitnesses open) {
+  private boolean noteEarlier(Records records, int receive, long hop, OpenWitnesses open) {
     long cause = records.cause(receive);
     if (records.table.isEarlier(cause) && records.mayFind(cause)) {
       long actor = records.hops.actor(receive);
@@ -86,7 +92,9 @@ final class Receivers {
       if (withEffects != 0) {
         open.addEffect(cause, records.id(receive), actor, keyOfActor(records, receive));
       }
+      return true;
     }
+    return false;
   }
 
   /** The key that consists of a record's actor's id, as a route would hash it. */
@@ -97,6 +105,11 @@ final class Receivers {
     return secret == null || values.whole(id, RecordValues.NOT_WHOLE) != RecordValues.NOT_WHOLE
         ? hash
         : SecretCodes.guard(hash, secret.combine(0, values.code(id, secret)));
+  }
+
+  /** Whether over a quarter of the messages came from earlier slices, as with hops of 25 ms. */
+  boolean showSlowHops() {
+    return 4L * fromEarlier > count && count >= RECEIVES_TO_TELL;
   }
 
   int firstOf(int event) {

@@ -1,0 +1,159 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.CONFIRMED;
+import static io.causeline.engine.Freight.shipments;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.rules.RuleException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A correct flow needs no question however slow its hops are, and a wrong one is still found. */
+class SlowFlowsTest {
+  private static Scene scene(String rules) throws RuleException {
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.witnessesWorthAsking = 1;
+    Scene scene = new Scene(config, rules);
+    scene.pass(ofSeconds(1));
+    return scene;
+  }
+
+  /** A truck that has taken a step, and the messages that wait for it. */
+  private static final class Backlog {
+    final Scene scene;
+    final Entity dock;
+    final Entity truck;
+    final Queue<Sent> mailbox = new ArrayDeque<>();
+
+    Backlog(String rules) throws RuleException {
+      scene = scene(rules);
+      dock = scene.east.start("Dock", 1);
+      truck = scene.west.start("Truck", 7).receives(dock.wakes().sends("first"));
+      scene.pass(ofMillis(300));
+      IntStream.range(0, 100).forEach(at -> mailbox.add(dock.wakes().sends("older")));
+      scene.pass(ofMillis(10));
+    }
+
+    void work(int steps) {
+      for (int left = steps; left > 0; left--) {
+        truck.receives(mailbox.remove());
+        scene.pass(ofMillis(30));
+      }
+    }
+  }
+
+  @Test
+  void stepsForOlderMessagesCostNoQuestion() throws RuleException {
+    var busy = new Backlog(CONFIRMED);
+    Sent release = busy.dock.wakes().sends(new Release(7));
+    busy.scene.pass(ofMillis(300));
+    busy.truck.receives(busy.mailbox.remove());
+    busy.work(99);
+    busy.truck.receives(release).sends(new Confirm(7));
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(busy.scene.counts("confirmed").held()).isEqualTo(1);
+    assertThat(busy.scene.engine.questions()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 40})
+  void olderMessagesCountOnceALaterOneHasOvertakenThem(int older) throws RuleException {
+    var busy = new Backlog(CONFIRMED);
+    Sent release = busy.dock.wakes().sends(new Release(7));
+    busy.scene.pass(ofMillis(300));
+    busy.work(20);
+    busy.truck.receives(busy.dock.wakes().sends("later"));
+    busy.work(older);
+    busy.truck.receives(release).sends(new Confirm(7));
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(shipments(busy.scene.reports())).isEqualTo(older > 3 ? List.of(7L) : List.of());
+    assertThat(busy.scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "confirmed after all: {0}")
+  @ValueSource(booleans = {false, true})
+  void allStepsCountAfterTheActorsOwnTrigger(boolean confirms) throws RuleException {
+    var busy = new Backlog(CONFIRMED.replace("when Dock", "when Truck"));
+    busy.scene.pass(ofMillis(300));
+    busy.work(20);
+    busy.truck.receives(busy.mailbox.remove()).sends(new Release(7));
+    IntStream.range(0, 6).forEach(at -> busy.truck.receives(busy.mailbox.remove()));
+    if (confirms) {
+      busy.truck.sends(new Confirm(7));
+    }
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(shipments(busy.scene.reports())).containsExactly(7L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aFewStepsInManySlicesCostNoQuestion(int steps) throws RuleException {
+    Scene scene = scene(CONFIRMED);
+    Entity truck = scene.west.start("Truck", 7).wakes();
+    scene.pass(ofSeconds(1));
+    truck.receives(scene.east.start("Dock", 1).wakes().sends(new Release(7)));
+    for (int step = 2; step <= steps; step++) {
+      scene.pass(ofMillis(step < 6 ? 900 : 1));
+      truck.wakes();
+    }
+    truck.sends(new Confirm(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).hasSize(steps - 5);
+    assertThat(scene.engine.questions() > 0).isEqualTo(steps > 5);
+  }
+
+  @Test
+  void aWalkFindsItsParentOverSeveralSlowHops() throws RuleException {
+    Scene scene =
+        scene(
+            "rule paid { when Dock sends Release(shipment: s)"
+                + " must be caused by Bank sends Ack(shipment: s) within 1m }");
+    Sent word = scene.east.start("Bank", 1).wakes().sends(new Ack(7));
+    for (int hop = 0; hop < 4; hop++) {
+      scene.pass(ofMillis(900));
+      word = (hop % 2 == 0 ? scene.west : scene.east).start("Clerk", hop).receives(word).sends("go");
+    }
+    scene.west.start("Dock", 1).receives(word).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+    assertThat(scene.engine.questions()).isZero();
+  }
+
+  @Test
+  void eachKeyOfASendLearnsOfItsReceiveInALaterSlice() throws RuleException {
+    Scene scene =
+        scene(
+            """
+            rule by-field { when Dock sends Release(shipment: s) must be preceded by Bank sends Ack(shipment: s) within 1m }
+            rule by-id { when Dock(d) sends Release must be preceded by Bank(d) sends Ack within 1m }
+            """);
+    Entity dock = scene.west.start("Dock", 1);
+    Sent ack = scene.east.start("Bank", 1).wakes().sends(new Ack(7));
+    scene.pass(ofMillis(400));
+    dock.receives(ack);
+    scene.pass(ofSeconds(3));
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("by-field").held() + scene.counts("by-id").held()).isEqualTo(2);
+    assertThat(scene.engine.questions()).isZero();
+  }
+}
