@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Search;
@@ -92,7 +93,7 @@ final class StepWindow {
       return Answer.YES;
     } else if (!orders.asks) {
       return Answer.UNKNOWN;
-    } else if (!row.is(cell, Cell.ON_STRAND) && tookFewSteps(trial, clock + trial.skew, false)) {
+    } else if (!row.is(cell, Cell.ON_STRAND) && tookAtMost(trial.check.clause.withinSteps(), trial, clock + trial.skew, false)) {
       return Answer.YES;
     }
     long code =
@@ -116,28 +117,29 @@ final class StepWindow {
             : !one.lacksKind() && !other.lacksKind());
   }
 
-  /** Whether step N+1 has surely not begun by the frontier, and nothing has been counted yet. */
-  boolean isSurelyOpen(Trial trial) {
+  /**
+   * Whether step N+1 has surely not begun by the frontier, so that a count can wait. That of an
+   * idle actor costs no question, and then its next step wakes the trigger.
+   */
+  boolean mayPutOffCount(Trial trial) {
     Role role = key.type(trial.cell).role;
     boolean isAnothers =
         row.is(trial.cell, Cell.ON_STRAND)
             || !(role.lacksKind() || role.kinds().contains(trial.check.steppedKind()));
+    long frontier = key.moment.frontier();
     return !row.useIs(trial.use, Use.WATCHING)
         && read(trial).equals(Count.NONE)
-        && tookFewSteps(trial, key.moment.frontier(), isAnothers);
+        && tookAtMost(trial.check.clause.withinSteps(), trial, frontier, isAnothers)
+        && !tookAtMost(0, trial, frontier, false);
   }
 
-  /** Whether the outlines show at most N steps from the trigger on, over all incarnations. */
-  private boolean tookFewSteps(Trial trial, long until, boolean byNews) {
+  /** Whether the outlines show no more steps from the trigger on, over all incarnations. */
+  private boolean tookAtMost(int steps, Trial trial, long until, boolean byNews) {
     long from = earliestAfter(trial);
+    RecentSteps recent = key.scope.recentSteps;
     return !trial.check.asksAgainLater
-        && key.scope.recentSteps.covers(key.plan.edition().version(), until)
-        && key.scope.recentSteps.tookAtMost(
-            trial.check.clause.withinSteps(),
-            trial.stepper().address(),
-            from,
-            until,
-            byNews)
+        && recent.covers(key.plan.edition().version(), until)
+        && recent.tookAtMost(steps, trial.stepper().address(), from, until, byNews)
         && uncountable(trial, from, until) == null
         && !key.coverage.lacksLinks(from, until);
   }
@@ -253,6 +255,8 @@ final class StepWindow {
     Count count = notedSure(trial);
     if (count.doubt != null || count.closes(trial.check) || count.through >= until) {
       return count;
+    } else if (count.through == 0 && tookAtMost(0, trial, until, false)) {
+      return note(trial, new Count(0, until, Stamp.NONE, null));
     }
     long stepper = trial.stepperCode();
     long from = count.through == 0 ? earliestAfter(trial) : firstUncounted(trial, count);

@@ -1,0 +1,1 @@
+# Correct flows need no search
