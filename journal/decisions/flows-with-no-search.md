@@ -1,1 +1,53 @@
 # Correct flows need no search
+
+**Problem.** With [slow hops](slow-hops.md) nearly every path leaves its slice, and a busy actor takes many steps while a trigger's message is on its way. Correct flows then asked questions:
+73 in 1,000 messages at 200 ms, and 216 at 500 ms. The real load with such hops left gaps. The target is 3.
+
+Each change below only ever says yes, so a witness that is missing costs a question and never a verdict.
+
+## The design
+
+| Change | What it does | It is paid for |
+|---|---|---|
+| **Routed walks** | Slice owners tell each other their extents. In each of up to 12 rounds, an open walk goes straight to the slice of its next record, up to 6 s back. Before, all went to each earlier slice in turn. A send with several keys now gets its receive for each | By the walks that are open |
+| **Tallies** | An outline listed the actors that stepped, and now says how often, in three bits. If an address took at most N steps since the trigger, the event is inside, or the window is still open. An idle actor's count is 0 with no question | A slice's table is made at its first use |
+| **News** | An actor keeps the latest stamp's clock that it has received. A counted step says what that was before it. If it is older than the trigger, no earlier step came after the trigger, however long the queue | A maximum for each record that receives. One more word only if the last hop took over 1 ms |
+| **Lasting paths** | Rows keep other rules' events for 6 s, since a parent would be gone before its child has come | Only while over a quarter of a slice's messages come from earlier ones |
+| **News in outlines** | The news of a busy actor's last step shows that a window is still open, so that its count can wait | Only for news that is over 200 ms old |
+
+The walks over an actor's steps in earlier slices, and their hint, are deleted. The witness that older steps are not after the parent stays: news fails when another sender's later message overtakes the trigger's.
+
+News needs no new format. Its two columns lie where a batch had its padding, and zeros there say that they are empty.
+
+## What keeps them sound
+
+| Danger | Guard |
+|---|---|
+| A later message overtakes older ones | News is a running maximum |
+| A start, a mark, a read or an unknown cause brings order with no stamp | Each record but a plain receive or a send is news at its own clock. So is one after a lost record |
+| The trigger is the actor's own | News is used only if node, strand or role prove that it is not |
+| News is another node's clock | It is compared under the error of all clocks, and not that of the two events' nodes |
+| A slice lacks a piece, or was linked under other rules | A pass forgets its tallies there. They are its own, so a late pass never reads those of the first |
+| A recovery continues an actor of another name | It counts as many steps |
+
+The property test works news out again from the links, and fails if the recorder's is older.
+
+## What each gains
+
+`bench/run reference --rate 50000 --nodes 14 --seconds 24 --seed 311 --hop-delay MS`. These are questions in 1,000 messages, which do not vary between runs. Each row adds to those above it, and all had the same reports.
+
+| | 1 ms | 200 ms | 500 ms |
+|---|---|---|---|
+| Before | 3.2 | 72.8 | 216 |
+| Routed walks, and no walks over steps | 3.3 | 70.3 | 204 |
+| Tallies | 0.9 | 30.2 | 84.8 |
+| News | 0.9 | 3.9 | 19.9 |
+| Lasting paths | | 2.6 | |
+| News in outlines, and idle actors | | | 4.2 |
+
+At 500 ms, deadlines really break, and most of what is left fetches chains. Under `teams.rules` at 200 ms, lasting paths took 34.9 to 2.4.
+
+## Wrong guesses
+
+- A window that the tallies showed open was first looked at again every 200 ms. For 40,000 idle actors that was 32 visits each and then a question after all, and rows grew late. `LateWithLittleRoomTest` ran out of room.
+- An idle actor's trigger then watched it, and counted by questions from its first step on, as in a backlog that begins late. It now goes back to the tallies.

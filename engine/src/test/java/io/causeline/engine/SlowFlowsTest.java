@@ -50,7 +50,10 @@ class SlowFlowsTest {
     void work(int steps) {
       for (int left = steps; left > 0; left--) {
         truck.receives(mailbox.remove());
-        scene.pass(ofMillis(30));
+        // Each pass ends a batch, and an agent makes one for each slice.
+        if (left % 4 == 1) {
+          scene.pass(ofMillis(100));
+        }
       }
     }
   }
@@ -128,7 +131,8 @@ class SlowFlowsTest {
     Sent word = scene.east.start("Bank", 1).wakes().sends(new Ack(7));
     for (int hop = 0; hop < 4; hop++) {
       scene.pass(ofMillis(900));
-      word = (hop % 2 == 0 ? scene.west : scene.east).start("Clerk", hop).receives(word).sends("go");
+      word =
+          (hop % 2 == 0 ? scene.west : scene.east).start("Clerk", hop).receives(word).sends("go");
     }
     scene.west.start("Dock", 1).receives(word).sends(new Release(7));
     scene.pass(ofSeconds(2));

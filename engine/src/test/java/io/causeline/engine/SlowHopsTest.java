@@ -35,13 +35,11 @@ class SlowHopsTest {
   SlowHopsTest() throws RuleException {}
 
   @Test
-  void slowConfirmationsSoonCostNoQuestion() {
+  void slowConfirmationsCostNoQuestion() {
     confirmSlowly();
-    long first = scene.engine.questions();
     confirmSlowly();
 
-    assertThat(first).isGreaterThanOrEqualTo(FLOWS);
-    assertThat(scene.engine.questions()).isEqualTo(first);
+    assertThat(scene.engine.questions()).isZero();
     scene.pass(ofSeconds(2));
     assertThat(scene.counts("confirmed").held()).isEqualTo(2 * FLOWS);
   }

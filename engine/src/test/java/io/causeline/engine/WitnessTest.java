@@ -87,8 +87,11 @@ class WitnessTest {
     assertHeldWithNoQuestionOrViolated(scene, toldFirst);
   }
 
-  @Test
-  void anotherRulesEventOnThePathSoonCostsNoMoreQuestions() throws RuleException {
+  /** If most hops are quick, only the questions show that these are slow. */
+  @ParameterizedTest(name = "beside {0} quick hops a slice")
+  @CsvSource({"400, true", "0, false"})
+  void anotherRulesEventOnThePathSoonCostsNoMoreQuestions(int quick, boolean asksAtFirst)
+      throws RuleException {
     Scene scene =
         askingEarlierSlices(
             """
@@ -96,6 +99,7 @@ class WitnessTest {
             rule once { when any sends Release(shipment: s) must be caused by any sends Ack(shipment: s) within 1s }
             """);
     Entity clerk = scene.east.start("Clerk", 1);
+    Entity other = scene.west.start("Clerk", 2);
     int flows = 100;
     long[] asked = new long[3];
     for (int round = 0; round < asked.length; round++) {
@@ -106,6 +110,9 @@ class WitnessTest {
         sent.add(
             (hop < flows ? clerk.wakes() : clerk.receives(sent.get(hop - flows))).sends(message));
         if (sent.size() % flows == 0) {
+          for (int left = quick; left > 0; left--) {
+            other.receives(other.wakes().sends(new Confirm(-left)));
+          }
           scene.pass(ofMillis(100));
         }
       }
@@ -114,7 +121,8 @@ class WitnessTest {
     }
 
     assertThat(scene.counts("confirmed").held()).isEqualTo(3L * flows);
-    assertThat(asked[2]).isEqualTo(asked[0]).isPositive();
+    assertThat(asked[2]).isEqualTo(asked[0]);
+    assertThat(asked[0] > 0).isEqualTo(asksAtFirst);
   }
 
   private static void assertHeldWithNoQuestionOrViolated(Scene scene, boolean held) {

@@ -1,8 +1,8 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;

@@ -197,7 +197,8 @@ public final class RecordWriter {
     int index = Stamp.index(bits);
     activity.dateOfCause =
         Stamp.isRecord(believed) && isOldElsewhere(node, cause, sentAt) ? sentAt : 0;
-    boolean receives = kind == RecordKind.STEP || kind == RecordKind.JOIN || kind == RecordKind.WAIT;
+    boolean receives =
+        kind == RecordKind.STEP || kind == RecordKind.JOIN || kind == RecordKind.WAIT;
     if (receives && Stamp.isRecord(believed) && !(message instanceof Marked)) {
       activity.sentAt = sentAt;
     }

@@ -191,7 +191,8 @@ public abstract class ShortStep {
       return false;
     }
     Reading line = recordWriter.asideBefore(current.registration(), reading, site);
-    if (line != null && !write(recordWriter, ASIDE_FLAGS, actor, line, NO_MESSAGE, head, Stamp.OWN)) {
+    if (line != null
+        && !write(recordWriter, ASIDE_FLAGS, actor, line, NO_MESSAGE, head, Stamp.OWN)) {
       reading.sources().refund(site);
       return false;
     }

@@ -59,7 +59,10 @@ final class Columns {
   final Column wholes = new Column();
   final Column templates = new Column();
 
-  /** For each step that has {@linkplain BatchWriter#news news}: back to the last such, or the first record. */
+  /**
+   * For each step that has {@linkplain BatchWriter#news news}: back to the last such, or the first
+   * record.
+   */
   final Column newsGaps = new Column();
 
   /** The step's clock less its news. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,24 @@ class BatchTest {
   @Test
   void aBatchIsWrittenAsItAlwaysWas() {
     assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo(FORMAT_5);
+  }
+
+  @Test
+  void newsComesBackWithItsOwnStepAndNoOther() {
+    long previous = Stamp.NONE;
+    for (int step = 0; step < 6; step++) {
+      previous =
+          writer.begin(RecordKind.STEP, 50_000 + step, dock, DOCK, "D", step, false, previous);
+      writer.cause(Stamp.NONE, 0).message(null);
+      writer.news(step % 3 == 1 ? 1_000 * step : 60_000);
+    }
+    var reader = new BatchReader();
+
+    reader.open(writer.finish(99_999, 0, 3, false));
+    assertThat(IntStream.range(0, 6).mapToLong(reader::news))
+        .containsExactly(50_000L, 1_000L, 50_002L, 50_003L, 4_000L, 50_005L);
+    reader.open(HexFormat.of().parseHex(FORMAT_5));
+    assertThat(reader.news(1)).isEqualTo(reader.clock(1));
   }
 
   @Test

@@ -246,22 +246,25 @@ public final class ReferenceCommand implements Callable<Integer> {
   private static final class Meter {
     private final Engine engine;
     private final long messagesBefore;
+    private final long questionsBefore;
     private final long processBefore = Rig.processNanos();
     private final long threadBefore = Rig.threadNanos();
 
     Meter(Engine engine) {
       this.engine = engine;
       messagesBefore = engine.messages();
+      questionsBefore = engine.questions();
     }
 
     void print(String stretch) {
       long messages = Math.max(1, engine.messages() - messagesBefore);
       System.out.printf(
-          "%s: thread_ns=%d process_ns=%d state_mb=%d%n",
+          "%s: thread_ns=%d process_ns=%d state_mb=%d questions_in_1000=%.1f%n",
           stretch,
           (Rig.threadNanos() - threadBefore) / messages,
           (Rig.processNanos() - processBefore) / messages,
-          engine.stateBytes() >> 20);
+          engine.stateBytes() >> 20,
+          1000.0 * (engine.questions() - questionsBefore) / messages);
     }
   }
 }

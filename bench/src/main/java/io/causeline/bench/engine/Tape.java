@@ -1,12 +1,8 @@
 package io.causeline.bench.engine;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.function.Consumer;
 import io.causeline.simulator.TapeCopier;
-import io.causeline.wire.BatchHeader;
 import io.causeline.simulator.VirtualRun;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.workload.Load;
 import java.io.BufferedInputStream;
@@ -17,6 +13,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A file of the batches of a simulated run, in the order in which they were shipped. */

@@ -1,12 +1,12 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.state.EndedHistories;
 import io.causeline.engine.state.HeldBack;
 import io.causeline.engine.state.KeptSuspects;
+import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.engine.state.Watches;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Search;
@@ -13,6 +12,7 @@ import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Notes;
+import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.state.Row;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
@@ -93,7 +93,8 @@ final class StepWindow {
       return Answer.YES;
     } else if (!orders.asks) {
       return Answer.UNKNOWN;
-    } else if (!row.is(cell, Cell.ON_STRAND) && tookAtMost(trial.check.clause.withinSteps(), trial, clock + trial.skew, false)) {
+    } else if (!row.is(cell, Cell.ON_STRAND)
+        && tookAtMost(trial.check.clause.withinSteps(), trial, clock + trial.skew, false)) {
       return Answer.YES;
     }
     long code =
@@ -103,7 +104,8 @@ final class StepWindow {
 
   /** What an actor has heard says nothing of what it did itself. */
   private boolean isInAnotherOrder(int trigger, int cell) {
-    if (row.is(trigger, Cell.ON_STRAND) || Stamp.node(row.id(trigger)) != Stamp.node(row.id(cell))) {
+    if (row.is(trigger, Cell.ON_STRAND)
+        || Stamp.node(row.id(trigger)) != Stamp.node(row.id(cell))) {
       return true;
     }
     // One actor's identity changes with the form of its id, and its kind while it is set up.
@@ -127,8 +129,10 @@ final class StepWindow {
         row.is(trial.cell, Cell.ON_STRAND)
             || !(role.lacksKind() || role.kinds().contains(trial.check.steppedKind()));
     long frontier = key.moment.frontier();
-    return !row.useIs(trial.use, Use.WATCHING)
-        && read(trial).equals(Count.NONE)
+    Count known = noted(trial);
+    return known.steps == 0
+        && known.doubt == null
+        && known.undecided == null
         && tookAtMost(trial.check.clause.withinSteps(), trial, frontier, isAnothers)
         && !tookAtMost(0, trial, frontier, false);
   }

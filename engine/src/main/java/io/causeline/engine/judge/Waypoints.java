@@ -10,8 +10,8 @@ import io.causeline.engine.state.Rows;
 /**
  * Keeps the cells that no rule needs any more, but that witnesses lead through. An {@link
  * Cell#EFFECT} stays for as long as its event does. Other rules' events make rows longer, so they
- * stay only while hops are slow or a clause has often missed them, and only while their path
- * grows. See journal/decisions/witnesses-on-demand.md.
+ * stay only while hops are slow or a clause has often missed them, and only while their path grows.
+ * See journal/decisions/witnesses-on-demand.md.
  */
 final class Waypoints {
   private static final long SECOND = 1_000_000;

@@ -88,9 +88,7 @@ public final class WitnessMisses {
   }
 
   synchronized void missedCarrier(Slot slot, String kind, long now) {
-    carriers
-        .computeIfAbsent(new Carrier(slot.name, kind), unused -> new Misses())
-        .add(now);
+    carriers.computeIfAbsent(new Carrier(slot.name, kind), unused -> new Misses()).add(now);
   }
 
   synchronized boolean needsLongPaths(Check check, long now) {
@@ -117,8 +115,7 @@ public final class WitnessMisses {
             .toList();
     var hints =
         new WitnessHints(
-            paths.values().stream().anyMatch(it -> it.wereLatelyFrequent(now)),
-            frequent);
+            paths.values().stream().anyMatch(it -> it.wereLatelyFrequent(now)), frequent);
     if (!hints.equals(sent) || (!hints.equals(WitnessHints.NONE) && now - sentAt >= Timing.RETRY)) {
       sent = hints;
       sentAt = now;

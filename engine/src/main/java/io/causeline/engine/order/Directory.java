@@ -1,11 +1,9 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.protocol.RecordRuns;
 import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.RecordRuns;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -12,7 +12,9 @@ public final class RecentSteps {
 
   private record Taken(long slice, long latestEarlier, SteppedActors actors) {}
 
-  /** The latest is first. They are whole, follow on from each other, and have one rules' version. */
+  /**
+   * The latest is first. They are whole, follow on from each other, and have one rules' version.
+   */
   private final Deque<Taken> taken = new ArrayDeque<>();
 
   private long lastSlice;

@@ -1,13 +1,13 @@
 package io.causeline.engine.state;
 
+import io.causeline.engine.protocol.Outline;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import io.causeline.engine.protocol.Outline;
-import java.util.function.Supplier;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.concurrent.atomic.AtomicReference;
-import it.unimi.dsi.fastutil.HashCommon;
+import java.util.function.Supplier;
 
 /**
  * The actors that have stepped in one slice, and how often. Few are watched, so a filter that rules

@@ -1,6 +1,5 @@
 package io.causeline.engine.slice.answer;
 
-import io.causeline.engine.slice.link.UnreceivedEvents;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
@@ -13,14 +12,13 @@ import io.causeline.engine.slice.link.PieceTable;
 import io.causeline.engine.slice.link.RecordFinder;
 import io.causeline.engine.slice.link.Records;
 import io.causeline.engine.slice.link.SliceCells;
+import io.causeline.engine.slice.link.UnreceivedEvents;
 import io.causeline.report.NodeState;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,14 +1,13 @@
 package io.causeline.engine.slice.answer;
 
-import io.causeline.engine.slice.link.UnreceivedEvents;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.slice.link.RecordFinder;
 import io.causeline.engine.slice.link.Records;
+import io.causeline.engine.slice.link.UnreceivedEvents;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

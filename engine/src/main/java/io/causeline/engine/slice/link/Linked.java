@@ -4,7 +4,6 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Renumbering;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

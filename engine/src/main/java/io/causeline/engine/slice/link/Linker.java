@@ -243,7 +243,11 @@ public final class Linker {
     }
     for (int at = 0; at < scan.lastSteps.count; at++) {
       int position = scan.lastSteps.at[at];
-      indexStep(records, position, scan.stepsOf(records.actorNumber(position) - firstActor), decoder.news(position - records.table.starts[piece]));
+      indexStep(
+          records,
+          position,
+          scan.stepsOf(records.actorNumber(position) - firstActor),
+          decoder.news(position - records.table.starts[piece]));
     }
     for (int at = 0; at < scan.lastRecords.count; at++) {
       // An incarnation that neither starts nor stops in some time is found by what it does.

@@ -1,11 +1,11 @@
 package io.causeline.engine.slice.link;
 
-import io.causeline.wire.Slices;
 import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.wire.BatchValues;
 import io.causeline.wire.Keys;
 import io.causeline.wire.SecretCodes;
+import io.causeline.wire.Slices;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

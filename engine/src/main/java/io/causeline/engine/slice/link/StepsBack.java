@@ -1,12 +1,12 @@
 package io.causeline.engine.slice.link;
 
-import java.util.function.IntToLongFunction;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntToLongFunction;
 
 /**
  * Finds the witnesses which show that an event lies within a window of N steps: how far back its
