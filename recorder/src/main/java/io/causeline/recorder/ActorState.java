@@ -77,6 +77,11 @@ public class ActorState {
   /** Its {@linkplain io.causeline.wire.BatchWriter#news news}, unless its own clock is earlier. */
   private long heard = HEARD_NOW;
 
+  /** Its latest mark of a write to a journal, and the record that had begun that write's step. */
+  private long writingMark;
+
+  private long writingStep;
+
   /** The registration that {@link #latest} and {@link #clock} belong to. */
   public int generation;
 
@@ -295,5 +300,18 @@ public class ActorState {
   @ForceInline
   final long newsAfter(long previous) {
     return heard < clock - NEWS_AGE_MIN && Stamp.isRecord(previous) ? heard : 0;
+  }
+
+  void noteWriting(long step) {
+    writingStep = step;
+    writingMark = latest;
+  }
+
+  /** Whether the last that it has recorded is a write of the step that this record began. */
+  boolean isStillAtWriteOf(long step) {
+    return writingStep == step
+        && writingMark == latest
+        && Stamp.isRecord(step)
+        && Stamp.isRecord(latest);
   }
 }

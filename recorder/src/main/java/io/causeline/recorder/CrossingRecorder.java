@@ -113,6 +113,7 @@ public final class CrossingRecorder {
   public void awaitedWriting(Context context, JournalState event) {
     recordWriter.ties.hostEntity();
     aside(context, new Numbers(Mark.AWAITED_WRITING, true, event.state(), event.writer(), 0));
+    Recorder.noteWriting(context.current());
   }
 
   /** Says what became of such a write. Call it directly after the event's {@code persists}. */

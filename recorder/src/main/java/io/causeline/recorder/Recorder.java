@@ -245,7 +245,9 @@ public final class Recorder implements AutoCloseable {
       root(context, ThreadNames.current(), message, false);
       return;
     }
-    if (activity.deferred != null) {
+    if (isBackAtWrite(activity, actor) && watchesSend(actor, message)) {
+      goOnInStep(activity, actor);
+    } else if (activity.deferred != null) {
       recordDeferred(context, activity);
     }
     recordWriter.send(context, activity, actor, message);
@@ -264,6 +266,9 @@ public final class Recorder implements AutoCloseable {
     ActorState actor = context.actor();
     if (actor == null || !recordWriter.watches(actor, event, message)) {
       return Stamp.NONE;
+    }
+    if (isBackAtWrite(context.current(), actor)) {
+      goOnInStep(context.current(), actor);
     }
     Activity activity = entered(context);
     return recordWriter.note(context, activity, actor, event, message, site);
@@ -317,7 +322,11 @@ public final class Recorder implements AutoCloseable {
    */
   public void journal(Context context, Mark mark, JournalState state) {
     recordWriter.ties.hostEntity();
-    recordWriter.mark(context, entered(context), mark, state);
+    Activity activity = entered(context);
+    recordWriter.mark(context, activity, mark, state);
+    if (mark.writesJournal()) {
+      noteWriting(activity);
+    }
   }
 
   public GoneRecorder gone() {
@@ -676,6 +685,27 @@ public final class Recorder implements AutoCloseable {
       recordDeferred(context, activity);
     }
     return activity;
+  }
+
+  static void noteWriting(Activity activity) {
+    if (!activity.onStrand) {
+      requireNonNull(activity.actor).noteWriting(activity.head);
+    }
+  }
+
+  private static boolean isBackAtWrite(Activity activity, ActorState actor) {
+    return activity.deferred == BuiltIn.PERSISTED && actor.isStillAtWriteOf(activity.deferredId);
+  }
+
+  /** The journal's answer needs no record where the next event has one, with the same cause. */
+  private static void goOnInStep(Activity activity, ActorState actor) {
+    activity.deferred = null;
+    activity.head = activity.deferredId;
+    activity.latest = actor.latest;
+    activity.clock = actor.clock;
+    activity.generation = actor.generation;
+    // If that event has none after all, it must not show the time of the write.
+    activity.sends = Stamp.INDEX_MAX;
   }
 
   private void recordDeferred(Context context, Activity activity) {

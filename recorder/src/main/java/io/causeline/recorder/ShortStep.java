@@ -94,6 +94,26 @@ public abstract class ShortStep {
     return true;
   }
 
+  /**
+   * In place of {@link #beginAside} after a write, for a send that will have its own record.
+   *
+   * @param way what {@link #wayToSend} gave
+   */
+  protected final boolean goOnInStep(
+      Recorder recorder, ActorState actor, Object way, long id, long bits) {
+    Recording current = recorder.recordWriter.recording();
+    if (current == null
+        || !((Reading) way).watched()
+        || !actor.isStillAtWriteOf(id)
+        || !enter(current.registration(), actor, id, bits)) {
+      return false;
+    }
+    heldWord = 0;
+    head = id;
+    sends = Stamp.INDEX_MAX;
+    return true;
+  }
+
   @ForceInline
   private boolean enter(Registration in, ActorState actor, long id, long bits) {
     sentAt = Stamp.clock(bits);
@@ -150,8 +170,14 @@ public abstract class ShortStep {
       return false;
     }
     recordWriter.ties.hostEntity();
-    return role.appliedPlan.noRules
-        || write(recordWriter, ASIDE_FLAGS, actor, role.mark(mark, true), state, head, Stamp.OWN);
+    boolean done =
+        role.appliedPlan.noRules
+            || write(
+                recordWriter, ASIDE_FLAGS, actor, role.mark(mark, true), state, head, Stamp.OWN);
+    if (done && mark.writesJournal()) {
+      actor.noteWriting(head);
+    }
+    return done;
   }
 
   /** As {@link #wayToSend}, for any {@link BuiltIn} message. No rule names one. */

@@ -144,6 +144,39 @@ public class RecorderTest {
   }
 
   @Test
+  void aJournalsAnswerSharesTheRecordOfANamedSend() {
+    afterWrite(() -> {}, new Release(7));
+    recorder.send(context, "plain");
+    assertStamp(id(2), 1);
+    assertThat(entries().get(2))
+        .extracting(Entry::kind, Entry::previous, Entry::cause)
+        .containsExactly(SEND, id(1), id(0));
+  }
+
+  @Test
+  void butNotTheEarlierRecordOfItsWrite() {
+    afterWrite(() -> {}, "plain");
+    assertThat(entries()).extracting(Entry::kind).containsExactly(STEP, ASIDE, ASIDE);
+  }
+
+  @Test
+  void norAnyOnceAnotherStepHasComeBetween() {
+    afterWrite(() -> receive(dock), new Release(7));
+    assertThat(entries()).extracting(Entry::kind).containsExactly(STEP, ASIDE, STEP, ASIDE, SEND);
+  }
+
+  private void afterWrite(Runnable meanwhile, Object sent) {
+    receive(dock);
+    recorder.journal(context, Mark.WRITING, new JournalState(71, 5));
+    recorder.mark(context);
+    long id = context.stampId();
+    long bits = context.stampBits();
+    meanwhile.run();
+    recorder.enter(context, dock, BuiltIn.PERSISTED, id, bits);
+    recorder.send(context, sent);
+  }
+
+  @Test
   void aContinuationIsOutsideItsOwnersOrder() {
     receive(dock);
     recorder.send(context, BuiltIn.CALLBACK);

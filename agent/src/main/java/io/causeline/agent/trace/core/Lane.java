@@ -337,6 +337,19 @@ public abstract class Lane extends ShortStep {
     return state == STEP ? settles() : opensBetweenSteps();
   }
 
+  @ForceInline
+  private boolean opensFor(Object way) {
+    return (state == BACK_AT_WRITE && goesOnInStep(way)) || opens();
+  }
+
+  @DontInline
+  private boolean goesOnInStep(Object way) {
+    OwnCarrier write = requireNonNull(actor().write);
+    boolean goesOn = goOnInStep(Node.recorder(), actor(), way, write.record, write.tick);
+    state = goesOn ? AFTER_WRITE : state;
+    return goesOn;
+  }
+
   @DontInline
   private boolean opensBetweenSteps() {
     if (state == BACK_AT_WRITE) {
@@ -422,7 +435,7 @@ public abstract class Lane extends ShortStep {
     } else if (MessageClasses.isApplications(payload)) {
       Object way = wayToSend(actor, payload);
       int site = Math.max(Sites.NONE, context.site);
-      if (way == null || !opens() || !send(Node.recorder(), actor, payload, way, site)) {
+      if (way == null || !opensFor(way) || !send(Node.recorder(), actor, payload, way, site)) {
         return null;
       }
     } else if (!sendsOwnTraffic(payload)) {
