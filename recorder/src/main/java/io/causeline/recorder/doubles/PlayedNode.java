@@ -89,6 +89,10 @@ public final class PlayedNode {
 
   private void await(CountDownLatch event, long deadline, String otherwise) throws IOException {
     Application.await(event, deadline);
+    if (failure != null) {
+      // The caller will exit, and a node that has not said goodbye would be left silent.
+      Application.await(ended, deadline);
+    }
     String cause = failure == null && event.getCount() > 0 ? otherwise : failure;
     if (cause != null) {
       throw new IOException("cannot play node " + track.node() + " of the tape: " + cause);
