@@ -26,7 +26,9 @@
 | The keys' secret, from the plan | It is 0 in an upgraded cluster, and every reader of old slices would need the plan of their time |
 | **Each role carries its cluster's id** | Chosen. A batch still says all that is needed to read it, and an old archive has no secret and keeps its postings |
 
-The engine already knew what to do when ids are hashed anew: a hand-off across that change is unknown. The upgrade and a restore are now such changes, and both lie under a gap anyway.
+The engine already knew what to do when ids are hashed anew: a hand-off across that change is unknown. The upgrade and a restore are now such changes.
+**That had a hole, which we had seen and wrongly put down to the upgrade's own gap.** A scheme counted only from its first start or stop to its last. An entity that took its ack later, and was killed with nothing lost, then gave a false report
+in its next incarnation. A review found it, in the engine's scene. A scheme now lasts for as long as its actors act (`NewSecretTest`). Doubting every time in which a new scheme begins was simpler, but lost a report that `ActorIdTest` rightly demands.
 A key owner takes the secret for `through` from the latest role that it has met. If that is the wrong one, no address fits, and a search decides.
 
 **Cost.** One polynomial for each entity in each batch, which the earlier entry measured at 16 to 30 ns, and one multiplication for each record of an unsharded persistent actor.

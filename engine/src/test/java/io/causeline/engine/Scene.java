@@ -88,7 +88,8 @@ final class Scene {
   private long now = START;
   private final Queue<InTransit> inTransit = new ArrayDeque<>();
 
-  private final long cluster;
+  /** That of the nodes which join from now on. */
+  long cluster;
 
   private record InTransit(long arrivesAt, Runnable delivery) {}
 

@@ -20,6 +20,7 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -85,6 +86,7 @@ public final class Coverage {
         span[0] = Math.min(span[0], from);
         span[1] = Math.max(span[1], to);
       }
+      case ID_SCHEME_IN_USE -> prolongIdScheme(announcement.number(), to);
       case STANDSTILL -> {
         long skew = clocks.skewSince(from);
         standstills.add(Math.max(0, from - skew), to + skew, announcement.number());
@@ -593,6 +595,26 @@ public final class Coverage {
         || known.losses.hide(Hidden.CAUSES, from, to)
         || known.losses.hide(Hidden.STOPS, from, to - 1)
         || idsHideHandOff(from, to);
+  }
+
+  /**
+   * An actor can act long after its scheme's last start or stop. Only those begin a scheme, since a
+   * hand-off needs one, so until then the latest scheme stands for it.
+   */
+  private void prolongIdScheme(long scheme, long until) {
+    if (known.idSchemes.isEmpty()) {
+      known.idSchemes.put(scheme, new long[] {0, until});
+    }
+    long[] span = known.idSchemes.get(scheme);
+    if (span == null) {
+      span = Collections.max(known.idSchemes.values(), Comparator.comparingLong(it -> it[1]));
+    }
+    span[1] = Math.max(span[1], until);
+  }
+
+  /** For a checkpoint of 0.7.0 or earlier, which does not say when its actors last acted. */
+  public void noteIdsInUseUntil(long time) {
+    prolongIdScheme(0, time);
   }
 
   /** Whether an entity may have moved in this time with no id, or under another form of it. */

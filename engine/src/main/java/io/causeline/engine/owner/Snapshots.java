@@ -168,15 +168,20 @@ final class Snapshots {
       throw new WireException(
           "this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
     }
-    return new Head(
-        format,
-        in.int64(),
-        in.int64(),
-        in.count(),
-        in.varint(),
-        in.varint(),
-        in.int8() != 0,
-        readCoverage(in, format));
+    var head =
+        new Head(
+            format,
+            in.int64(),
+            in.int64(),
+            in.count(),
+            in.varint(),
+            in.varint(),
+            in.int8() != 0,
+            readCoverage(in, format));
+    if (format <= FORMAT_WITHOUT_DEBTS) {
+      head.coverage.noteIdsInUseUntil(Slices.firstMicro(head.nextSlice));
+    }
+    return head;
   }
 
   private static Coverage readCoverage(ByteReader in, int format) {

@@ -51,6 +51,8 @@ public record Announcement(
     HIDDEN_HAND_OFF,
     /** Entities started or stopped with ids in the form that the number stands for. */
     ID_SCHEME,
+    /** Entities or persistent actors of that scheme have acted, up to this time. */
+    ID_SCHEME_IN_USE,
     /** Actors of the subject's kind took steps with no id that a window could be told by. */
     STEPS_WITHOUT_ID,
     /** Events were read under the numbered version of the plan. */

@@ -420,6 +420,7 @@ public final class Linker {
         routed.add(handling.type);
       }
     }
+    announceSchemesInUse(sealed.latest());
     long[] fingerprints = new long[(stepped.size() + 1) / 2];
     for (int at = 0; at < stepped.size(); at++) {
       fingerprints[at / 2] |= Integer.toUnsignedLong(stepped.getInt(at)) << at % 2 * Integer.SIZE;
@@ -476,11 +477,24 @@ public final class Linker {
       if (handling.boundsIncarnation && hidesIdentity(role)) {
         announcements.widen(Announcement.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
       } else if (handling.boundsIncarnation || handling.type.mark().hasJournalState()) {
-        // An agent that names no home gives the same entity another identity.
-        long scheme = role.identityScheme() ^ (Homes.realm(role.home()) == 0 ? 0 : 1);
-        announcements.widen(Announcement.Kind.ID_SCHEME, "", "", scheme, clock);
+        announcements.widen(Announcement.Kind.ID_SCHEME, "", "", schemeOf(role), clock);
       }
     }
+  }
+
+  /** It comes after all the slice's starts and stops, which may begin such a scheme. */
+  private void announceSchemesInUse(long latest) {
+    for (Handling handling : handlings.seen) {
+      Role role = handling.type.role;
+      if (role.outlivesIncarnations()) {
+        announcements.widen(Announcement.Kind.ID_SCHEME_IN_USE, "", "", schemeOf(role), latest);
+      }
+    }
+  }
+
+  /** An agent that names no home gives the same entity another identity. */
+  private static long schemeOf(Role role) {
+    return role.identityScheme() ^ (Homes.realm(role.home()) == 0 ? 0 : 1);
   }
 
   private static boolean hidesIdentity(Role role) {
