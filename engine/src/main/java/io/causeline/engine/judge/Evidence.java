@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import java.util.function.IntPredicate;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Cuts;
 import io.causeline.engine.chain.DeadLetters;
@@ -426,11 +427,12 @@ final class Evidence {
   /** If such a node runs on and only receives, nothing shows it. One that sends gives a gap. */
   private boolean mayReachNodeDeclaredGone(Trial trial) {
     Coverage seen = key.coverage.seenFrom(key.node(trial.cell));
+IntPredicate counts = seen.countingSince(trial.clock);
     return key.graph().roster.all().stream()
         .filter(node -> node.status() == NodeState.Status.GONE && node.since() < trial.clock)
         .anyMatch(
             node ->
-                seen.wasUnheardAt(node.id(), node.since()) && seen.counts(node.id(), trial.clock));
+                seen.wasUnheardAt(node.id(), node.since()) && counts.test(node.id()));
   }
 
   private ChainBuilder newChain(Trial trial) {

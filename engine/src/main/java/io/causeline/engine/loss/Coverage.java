@@ -227,8 +227,12 @@ public final class Coverage {
   }
 
   private boolean wasCutOffBefore(int node, long time) {
+    return inTouchThrough(node) < time;
+  }
+
+  private long inTouchThrough(int node) {
     long cutOff = cutOffAt(node);
-    return cutOff < time && cutOff + clocks.skewSince(cutOff) < time;
+    return cutOff == CutOffNodes.NEVER ? cutOff : cutOff + clocks.skewSince(cutOff);
   }
 
   /** A loss that open matches have ignored may touch them from now on. */
@@ -319,29 +323,52 @@ public final class Coverage {
     return known.ties.groupOf(one) == known.ties.groupOf(other);
   }
 
-  /** Whether anything that a node did since a time could be ordered with the viewer's events. */
-  public boolean counts(int node, long from) {
-    return counts(viewer, node, from);
+  /**
+   * The nodes of which anything since a time could be ordered with the viewer's events. Use it at
+   * once: it is quick for thousands of nodes, since it does not follow later losses.
+   */
+  public IntPredicate countingSince(long from) {
+    var seen = new Seen(viewer);
+    return node -> seen.counts(node, from);
   }
 
-  /** The lost node's own word may be out of date, so that of the viewer's group must not be. */
-  private boolean counts(int seer, int node, long from) {
-    if (seer != node && known.ties.hasSpoken(seer) && wasCutOffBefore(node, from)) {
-      return false;
+  /** Tells whose losses count for one node, for the length of one question. */
+  private final class Seen {
+    private static final long NOT_YET_KNOWN = Long.MIN_VALUE;
+
+    private final int seer;
+    private long tiesInDoubtThrough = NOT_YET_KNOWN;
+
+    Seen(int seer) {
+      this.seer = seer;
     }
-    long since = from - TIES_HEAL;
-    return !known.ties.areApart(seer, node)
-        || mayBeJoinedByJournal(seer, node, from)
-        || lacksState(since, Long.MAX_VALUE)
-        || known.losses.hide(
-            Hidden.EVENTS,
-            since,
-            Long.MAX_VALUE,
-            other ->
-                other == NodeLosses.ANY
-                    || (other != Loss.PEER
-                        && areTied(seer, other)
-                        && !wasCutOffBefore(other, from)));
+
+    /** The lost node's own word may be out of date, so that of the seer's group must not be. */
+    boolean counts(int node, long from) {
+      if (seer != node && known.ties.hasSpoken(seer) && wasCutOffBefore(node, from)) {
+        return false;
+      }
+      return !known.ties.areApart(seer, node)
+          || mayBeJoinedByJournal(seer, node, from)
+          || lacksState(from - TIES_HEAL, Long.MAX_VALUE)
+          || from <= tiesInDoubtThrough();
+    }
+
+    /** A window that begins by then reaches a loss in the seer's group, which may hide a tie. */
+    private long tiesInDoubtThrough() {
+      if (tiesInDoubtThrough == NOT_YET_KNOWN) {
+        tiesInDoubtThrough = NOT_YET_KNOWN + 1;
+        known.losses.ofNodes(Hidden.EVENTS).forEachLatest(this::takeLoss);
+      }
+      return tiesInDoubtThrough;
+    }
+
+    private void takeLoss(int node, long end) {
+      if (node == NodeLosses.ANY || (node != Loss.PEER && areTied(seer, node))) {
+        long healed = Math.min(end, Long.MAX_VALUE - TIES_HEAL) + TIES_HEAL;
+        tiesInDoubtThrough = Math.max(tiesInDoubtThrough, Math.min(healed, inTouchThrough(node)));
+      }
+    }
   }
 
   /** A node may have run its very first persistent actor while its records are missing. */
@@ -410,7 +437,7 @@ public final class Coverage {
   private boolean touches(Hidden hidden, int seer, long from, long to) {
     return known.losses.hide(hidden, from, to)
         && (seer == EVERYWHERE
-            || known.losses.hide(hidden, from, to, node -> counts(seer, node, from)));
+            || known.losses.hide(hidden, from, to, seenFrom(seer).countingSince(from)));
   }
 
   /** Whether one node may have lost a record of any kind. */
@@ -438,8 +465,8 @@ public final class Coverage {
    * @param owedToo whether to count those that hide only what a node could still owe
    */
   public @Nullable Loss latestLoss(int seer, long from, long to, boolean owedToo) {
-    BiPredicate<Integer, Long> counted =
-        (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start);
+    var seen = new Seen(seer);
+BiPredicate<Integer, Long> counted = (node, start) -> seen.counts(node, cutOffAt(node) < from ? from : start);
     Loss any = known.losses.latest(Hidden.EVENTS, from, to, counted);
     Loss owed = owedToo ? known.losses.latest(Hidden.OWED, from, to, counted) : null;
     Loss latest = owed != null && (any == null || any.to() < owed.to()) ? owed : any;

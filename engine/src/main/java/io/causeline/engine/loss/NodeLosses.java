@@ -162,6 +162,15 @@ final class NodeLosses {
     return all;
   }
 
+  interface LatestLoss {
+    void accept(int node, long end);
+  }
+
+  void forEachLatest(LatestLoss each) {
+    all.forEach(own -> each.accept(own.node, own.times.latest()));
+    lasting.forEach(own -> each.accept(own.node, Math.max(own.times.latest(), lastingThrough)));
+  }
+
   boolean names(int node) {
     return byNode.containsKey(node);
   }

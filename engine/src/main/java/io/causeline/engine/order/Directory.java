@@ -169,14 +169,17 @@ public final class Directory {
     LongArrayList slices = new LongArrayList();
     LongArrayList unknown = new LongArrayList();
     boolean whole = true;
-    for (long slice = first; slice <= last; ) {
+IntList harmless = IntList.of();
+for (long slice = first; slice <= last; ) {
       Entry entry = covering(slice);
       if (entry == null) {
         unknown.add(slice++);
         continue;
       }
-      for (int at = 0; whole && at < entry.lacking.size(); at++) {
-        whole = !counts.test(entry.lacking.getInt(at));
+      // Slice after slice lacks the same dead nodes.
+      if (whole && !entry.lacking.isEmpty() && !entry.lacking.equals(harmless)) {
+        whole = entry.lacking.intStream().noneMatch(counts);
+        harmless = entry.lacking;
       }
       if (entry.latest >= clock && entry.latest != 0) {
         slices.add(entry.slice);
