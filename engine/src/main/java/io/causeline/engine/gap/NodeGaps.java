@@ -47,7 +47,11 @@ final class NodeGaps {
   private RuleEdition edition = RuleEdition.NONE;
   private List<String> rules = List.of();
   private List<NodeState> followed = List.of();
-  private long present;
+  
+/** Null once the roster has changed. Dead nodes can make them thousands. */
+private @Nullable Set<String> followedOpen;
+
+private long present;
 
   /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
   private record Silence(long since, long to) {}
@@ -83,6 +87,7 @@ final class NodeGaps {
       return;
     }
     followed = roster.all();
+followedOpen = null;
     holes.keySet().removeIf(id -> roster.get(id) == null);
     silences.keySet().removeIf(id -> roster.get(id) == null);
     for (NodeState node : followed) {
@@ -275,6 +280,15 @@ final class NodeGaps {
 
   /** Opens and closes the gaps of the losses that nodes have declared. */
   void stateDeclared(Set<String> openInLedger) {
+    if (!openInLedger.equals(followedOpen)) {
+      followOpenGaps(openInLedger);
+    }
+    declared.state(this::stateDeclaredLoss, !rules.isEmpty());
+    declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
+  }
+
+  private void followOpenGaps(Set<String> openInLedger) {
+    followedOpen = openInLedger;
     Set<String> others = new HashSet<>();
     for (String id : openInLedger) {
       if (id.startsWith(PeerGaps.PREFIX)) {
@@ -288,8 +302,6 @@ final class NodeGaps {
       }
     }
     declared.stored(others);
-    declared.state(this::stateDeclaredLoss, !rules.isEmpty());
-    declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
   }
 
   /** A node may declare a loss long afterwards, when other rules are on. */

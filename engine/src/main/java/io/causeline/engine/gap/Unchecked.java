@@ -22,4 +22,8 @@ public record Unchecked(
     @Nullable Map<String, Object> key,
     @Nullable Report suspect,
     @Nullable Loss culprit,
-    long judgedThrough) {}
+    long judgedThrough) {
+public Unchecked withoutSuspect() {
+return new Unchecked(rule, doubt, clock, node, partition, key, null, culprit, judgedThrough);
+}
+}

@@ -1,5 +1,8 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.protocol.FiledTrigger;
+import java.util.HashMap;
+import java.util.Map;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.gap.UncheckedTimes;
 import io.causeline.engine.gap.Unjudged;
@@ -14,7 +17,11 @@ public final class Output {
   public final List<Report> reports = new ArrayList<>();
   public final List<ViolatedTrigger> violated = new ArrayList<>();
   public final List<Unchecked> unchecked = new ArrayList<>();
-  public final List<Unjudged> unjudged = new ArrayList<>();
+  
+/** By the id of each suspect among those, where its trigger is kept. */
+public final Map<String, FiledTrigger> suspected = new HashMap<>();
+
+public final List<Unjudged> unjudged = new ArrayList<>();
   public final List<String> cleared = new ArrayList<>();
   public final Counts counts = new Counts();
   public final HeldSamples held = new HeldSamples();

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.ChainSize;
@@ -669,6 +670,9 @@ final class TriggerLifecycle {
     boolean isFirst = !TriggerState.of(row.use(trial.use)).isUnderGap();
     if (isFirst) {
       key.scope.output.left.add(trial.check.rule.name(), trial.clock, 1);
+    }
+    if (suspect != null) {
+      key.scope.output.suspected.put(suspect.id(), new FiledTrigger(row.key, trial.check.trigger.name, trial.record, trial.clock));
     }
     if (isFirst || suspect != null) {
       Loss culprit = suspicion.culprit(trial, doubt);

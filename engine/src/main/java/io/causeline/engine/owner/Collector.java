@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.Situation;
@@ -125,6 +126,10 @@ final class Collector {
     reports.addAll(output.reports);
     violated.addAll(output.violated);
     cleared.addAll(output.cleared);
+    if (!pass.scope.isLate && partition.latePass != null && !output.suspected.isEmpty()) {
+      dropOutdatedSuspects(output, partition.latePass);
+    }
+    output.suspected.clear();
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
@@ -161,5 +166,16 @@ final class Collector {
     output.cleared.clear();
     output.unchecked.clear();
     output.unjudged.clear();
+  }
+
+  /** A late pass can be done with a trigger before the first is, and would then never clear it. */
+  private void dropOutdatedSuspects(Output first, Pass late) {
+    var open = new OpenTriggers(any -> late, plan);
+    first.unchecked.replaceAll(
+        trigger -> {
+          Report suspect = trigger.suspect();
+          FiledTrigger filed = suspect == null ? null : first.suspected.get(suspect.id());
+          return filed != null && open.decidedBy(filed) != 0 ? trigger.withoutSuspect() : trigger;
+        });
   }
 }

@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
@@ -11,25 +13,25 @@ import java.util.Map;
 
 /** Looks triggers up in their keys' rows, and changes nothing. */
 final class OpenTriggers {
-  private final Map<Integer, Partition> partitions;
+  private final IntFunction<@Nullable Pass> passOfPartition;
   private final Plan plan;
   private final Row row = new Row();
   private boolean loaded;
 
-  OpenTriggers(Map<Integer, Partition> partitions, Plan plan) {
-    this.partitions = partitions;
+  OpenTriggers(IntFunction<@Nullable Pass> passOfPartition, Plan plan) {
+this.passOfPartition = passOfPartition;
     this.plan = plan;
   }
 
   /** A time by which the trigger had its verdict. 0 if it has none, or is another monitor's. */
   long decidedBy(FiledTrigger trigger) {
-    Partition partition = partitions.get(Keys.partition(trigger.key()));
+    Pass pass = passOfPartition.apply(Keys.partition(trigger.key()));
     Slot slot = plan.named(trigger.slot());
-    if (partition == null || slot == null || partition.pass.moment.frontier() < trigger.clock()) {
+    if (pass == null || slot == null || pass.moment.frontier() < trigger.clock()) {
       return 0;
     }
     if (!loaded || row.key != trigger.key()) {
-      partition.pass.rows.load(trigger.key(), row);
+      pass.rows.load(trigger.key(), row);
       row.parse();
       loaded = true;
     }
@@ -39,6 +41,6 @@ final class OpenTriggers {
         return 0;
       }
     }
-    return partition.pass.moment.frontier();
+    return pass.moment.frontier();
   }
 }
