@@ -16,4 +16,18 @@ Removed members now stay silent too, so `nodes gone` is what ends it.
 
 **Cost.** A checkpoint holds an entry for each silent node, with no limit but their number. That is open, as review-4-unbounded. Folding them into one loss would bound it, but every unrelated node's verdicts would then be in doubt.
 
-**What is left (kept-7-silent).** With 4,000 silent nodes, in one run on four crowded cores, the monitor took 115% of a core and reported none of 33 violations in time. No fix was tried. It needs a silence to be stated once, and not in every slice.
+## kept-7-silent
+
+With 4,000 silent nodes, one monitor on four crowded cores took 115% of a core and reported none of 33 violations in time.
+[Naming them as a set](../../decisions/silences-as-a-set.md) was taken for the cure, and was not: on three crowded cores it was still 108%, and none of 30.
+
+**Cause.** A profile with 2,000 had two thirds of its samples in `Coverage.counts`. For each lacking node of each slice of a question, that went through all losses, to see whether the asker's own group had one. So a report's chain cost the square of the dead nodes.
+
+**Fix.** That part does not depend on the lacking node, and is worked out once for a question. Slices that lack the same nodes are tested once. The open gaps are looked through only when they or the roster change.
+
+**Result,** before that last change: 31 of 31, at 58% of a core. Sealing was then 17% of the profile, and checkpoints 16%. Only the script shows it, since it is a matter of time.
+
+## review-4-unbounded stays
+
+The losses, absences and debts of the oldest dead nodes could share one record each, which would pass its test. But a real member also has its ties and its cluster, which cannot be shared without making it related to every node.
+So the checkpoint would still grow with each, and the test would no longer show that.

@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.engine.Freight.Ack;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,8 +52,29 @@ class LateDespiteSilenceTest {
     assertThat(scene.reports()).hasSize(2);
   }
 
+  /** The late pass waits at the second silence, and the first pass goes on to the deadline. */
   @Test
-  void aSilenceIsCheckedLateThoughAnotherNodeWasKilledInIt() {
+  void aFlowThatTheLatePassHasFoundCorrectBecomesNoSuspect() throws RuleException {
+    var own = new Scene("rule r { when Dock sends Release(shipment: s) must be followed by any sends Ack(shipment: s) within 9s }");
+    Node job = own.join("job");
+    own.pass(ofSeconds(1));
+    own.west.fallsSilent();
+    own.pass(ofSeconds(1));
+    var release = own.east.start("Dock", 1).wakes().sends(new Release(1));
+    own.west.start("Gate", 1).receives(release).sends(new Ack(1));
+    own.pass(ofSeconds(2));
+    job.fallsSilent();
+    own.pass(ofSeconds(1));
+    own.west.becomes(Status.LIVE);
+    own.pass(ofSeconds(9));
+    job.becomes(Status.LIVE);
+    own.pass(ofSeconds(10));
+
+    assertThat(own.counts("r").held()).isOne();
+    assertThat(own.suspects()).isEmpty();
+  }
+
+  @Test void aSilenceIsCheckedLateThoughAnotherNodeWasKilledInIt() {
     Node job = scene.join("job");
     breakRuleUnheard(scene.west, 1, 2);
     job.isKilledAndShipped(ofSeconds(2), () -> {});
