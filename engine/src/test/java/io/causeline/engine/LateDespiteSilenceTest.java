@@ -1,10 +1,10 @@
 package io.causeline.engine;
 
-import io.causeline.engine.Freight.Ack;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Node;
 import io.causeline.report.Gap;
@@ -55,7 +55,9 @@ class LateDespiteSilenceTest {
   /** The late pass waits at the second silence, and the first pass goes on to the deadline. */
   @Test
   void aFlowThatTheLatePassHasFoundCorrectBecomesNoSuspect() throws RuleException {
-    var own = new Scene("rule r { when Dock sends Release(shipment: s) must be followed by any sends Ack(shipment: s) within 9s }");
+    var own =
+        new Scene(
+            "rule r { when Dock sends Release(shipment: s) must be followed by any sends Ack(shipment: s) within 9s }");
     Node job = own.join("job");
     own.pass(ofSeconds(1));
     own.west.fallsSilent();
@@ -74,7 +76,8 @@ class LateDespiteSilenceTest {
     assertThat(own.suspects()).isEmpty();
   }
 
-  @Test void aSilenceIsCheckedLateThoughAnotherNodeWasKilledInIt() {
+  @Test
+  void aSilenceIsCheckedLateThoughAnotherNodeWasKilledInIt() {
     Node job = scene.join("job");
     breakRuleUnheard(scene.west, 1, 2);
     job.isKilledAndShipped(ofSeconds(2), () -> {});

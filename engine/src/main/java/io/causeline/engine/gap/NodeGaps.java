@@ -47,11 +47,11 @@ final class NodeGaps {
   private RuleEdition edition = RuleEdition.NONE;
   private List<String> rules = List.of();
   private List<NodeState> followed = List.of();
-  
-/** Null once the roster has changed. Dead nodes can make them thousands. */
-private @Nullable Set<String> followedOpen;
 
-private long present;
+  /** Null once the roster has changed. Dead nodes can make them thousands. */
+  private @Nullable Set<String> followedOpen;
+
+  private long present;
 
   /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
   private record Silence(long since, long to) {}
@@ -87,7 +87,7 @@ private long present;
       return;
     }
     followed = roster.all();
-followedOpen = null;
+    followedOpen = null;
     holes.keySet().removeIf(id -> roster.get(id) == null);
     silences.keySet().removeIf(id -> roster.get(id) == null);
     for (NodeState node : followed) {

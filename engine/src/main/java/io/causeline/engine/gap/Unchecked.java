@@ -23,7 +23,7 @@ public record Unchecked(
     @Nullable Report suspect,
     @Nullable Loss culprit,
     long judgedThrough) {
-public Unchecked withoutSuspect() {
-return new Unchecked(rule, doubt, clock, node, partition, key, null, culprit, judgedThrough);
-}
+  public Unchecked withoutSuspect() {
+    return new Unchecked(rule, doubt, clock, node, partition, key, null, culprit, judgedThrough);
+  }
 }

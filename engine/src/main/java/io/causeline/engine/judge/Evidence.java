@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import java.util.function.IntPredicate;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Cuts;
 import io.causeline.engine.chain.DeadLetters;
@@ -37,6 +36,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -427,12 +427,10 @@ final class Evidence {
   /** If such a node runs on and only receives, nothing shows it. One that sends gives a gap. */
   private boolean mayReachNodeDeclaredGone(Trial trial) {
     Coverage seen = key.coverage.seenFrom(key.node(trial.cell));
-IntPredicate counts = seen.countingSince(trial.clock);
+    IntPredicate counts = seen.countingSince(trial.clock);
     return key.graph().roster.all().stream()
         .filter(node -> node.status() == NodeState.Status.GONE && node.since() < trial.clock)
-        .anyMatch(
-            node ->
-                seen.wasUnheardAt(node.id(), node.since()) && counts.test(node.id()));
+        .anyMatch(node -> seen.wasUnheardAt(node.id(), node.since()) && counts.test(node.id()));
   }
 
   private ChainBuilder newChain(Trial trial) {

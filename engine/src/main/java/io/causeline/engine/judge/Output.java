@@ -1,27 +1,27 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.protocol.FiledTrigger;
-import java.util.HashMap;
-import java.util.Map;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.gap.UncheckedTimes;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.plan.Check;
+import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.report.Report;
 import io.causeline.report.ViolatedTrigger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What one partition has found since its findings were last collected. */
 public final class Output {
   public final List<Report> reports = new ArrayList<>();
   public final List<ViolatedTrigger> violated = new ArrayList<>();
   public final List<Unchecked> unchecked = new ArrayList<>();
-  
-/** By the id of each suspect among those, where its trigger is kept. */
-public final Map<String, FiledTrigger> suspected = new HashMap<>();
 
-public final List<Unjudged> unjudged = new ArrayList<>();
+  /** By the id of each suspect among those, where its trigger is kept. */
+  public final Map<String, FiledTrigger> suspected = new HashMap<>();
+
+  public final List<Unjudged> unjudged = new ArrayList<>();
   public final List<String> cleared = new ArrayList<>();
   public final Counts counts = new Counts();
   public final HeldSamples held = new HeldSamples();

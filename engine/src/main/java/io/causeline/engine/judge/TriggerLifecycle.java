@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.ChainSize;
@@ -10,6 +9,7 @@ import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.KeptSuspects;
 import io.causeline.engine.state.Notes;
@@ -672,7 +672,9 @@ final class TriggerLifecycle {
       key.scope.output.left.add(trial.check.rule.name(), trial.clock, 1);
     }
     if (suspect != null) {
-      key.scope.output.suspected.put(suspect.id(), new FiledTrigger(row.key, trial.check.trigger.name, trial.record, trial.clock));
+      key.scope.output.suspected.put(
+          suspect.id(),
+          new FiledTrigger(row.key, trial.check.trigger.name, trial.record, trial.clock));
     }
     if (isFirst || suspect != null) {
       Loss culprit = suspicion.culprit(trial, doubt);

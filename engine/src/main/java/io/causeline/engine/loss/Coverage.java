@@ -466,7 +466,8 @@ public final class Coverage {
    */
   public @Nullable Loss latestLoss(int seer, long from, long to, boolean owedToo) {
     var seen = new Seen(seer);
-BiPredicate<Integer, Long> counted = (node, start) -> seen.counts(node, cutOffAt(node) < from ? from : start);
+    BiPredicate<Integer, Long> counted =
+        (node, start) -> seen.counts(node, cutOffAt(node) < from ? from : start);
     Loss any = known.losses.latest(Hidden.EVENTS, from, to, counted);
     Loss owed = owedToo ? known.losses.latest(Hidden.OWED, from, to, counted) : null;
     Loss latest = owed != null && (any == null || any.to() < owed.to()) ? owed : any;

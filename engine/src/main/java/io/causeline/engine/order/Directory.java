@@ -169,8 +169,8 @@ public final class Directory {
     LongArrayList slices = new LongArrayList();
     LongArrayList unknown = new LongArrayList();
     boolean whole = true;
-IntList harmless = IntList.of();
-for (long slice = first; slice <= last; ) {
+    IntList harmless = IntList.of();
+    for (long slice = first; slice <= last; ) {
       Entry entry = covering(slice);
       if (entry == null) {
         unknown.add(slice++);

@@ -1,7 +1,5 @@
 package io.causeline.engine.owner;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
@@ -9,7 +7,8 @@ import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.wire.Keys;
-import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Looks triggers up in their keys' rows, and changes nothing. */
 final class OpenTriggers {
@@ -19,7 +18,7 @@ final class OpenTriggers {
   private boolean loaded;
 
   OpenTriggers(IntFunction<@Nullable Pass> passOfPartition, Plan plan) {
-this.passOfPartition = passOfPartition;
+    this.passOfPartition = passOfPartition;
     this.plan = plan;
   }
 

@@ -58,7 +58,12 @@ public final class PlayedNode {
       throws IOException {
     PlayedNode node = new PlayedNode(track);
     sender.serve(node.new Sending(config, sender.dialer(config)));
-    node.await(node.numbered, System.nanoTime() + limit.toNanos(), "no monitor took it in");
+    long deadline = System.nanoTime() + limit.toNanos();
+    Application.await(node.numbered, deadline);
+    if (node.numbered.getCount() > 0 || node.failure != null) {
+      // One that has failed must first say goodbye.
+      node.await(node.joined, deadline, "no monitor took it in");
+    }
     return node;
   }
 
@@ -201,9 +206,8 @@ public final class PlayedNode {
       }
       if (welcome.node() != track.node()) {
         failure = "a tape needs a new cluster, which no other node has joined";
-      } else {
-        numbered.countDown();
       }
+      numbered.countDown();
     }
 
     @Override
