@@ -47,6 +47,18 @@ The property test works news out again from the links, and fails if the recorder
 
 At 500 ms, deadlines really break, and most of what is left fetches chains. Under `teams.rules` at 200 ms, lasting paths took 34.9 to 2.4.
 
+## Entrances
+
+With a third of the flows coming in through HTTP, a stream or a pool, three real JVMs, copied four times, asked 29 questions in 1,000 messages. An earlier guess was that cells list too few senders.
+
+| Change | Whole run | Its steady part |
+|---|---|---|
+| None of these | 29.1 | |
+| On long paths, three more places for senders are kept for the application's actors. A stand-in marks those that are left out, and no `through` passes it | 20.9 | 19 to 20 |
+| A thread or a stream that reads an old result is followed back in its own order, as an actor's step already was. That shows order, and no cause | 4.2 | 1.9 to 2.2 |
+
+Printing the cells that missed showed walks that ended at a record of the JVM's start, with room to spare. The lab's threads read an old future before each send, as many libraries do.
+
 ## Wrong guesses
 
 - A window that the tallies showed open was first looked at again every 200 ms. For 40,000 idle actors that was 32 visits each and then a question after all, and rows grew late. `LateWithLittleRoomTest` ran out of room.

@@ -10,6 +10,7 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.rules.RuleException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,40 @@ class OldResultTest {
     scene.pass(ofSeconds(2));
 
     assertThat(scene.counts("read").violated()).isEqualTo(1);
+  }
+
+  @Test
+  void aThreadThatReadsOneCostsNoQuestion() throws RuleException {
+    Scene other = afterThreadReadsOne("preceded", true);
+
+    assertThat(other.counts("paid").held()).isEqualTo(1);
+    assertThat(other.engine.questions()).isZero();
+  }
+
+  @ParameterizedTest(name = "{0} by, and the thread has heard of it: {1}")
+  @CsvSource({"preceded, false", "caused, true"})
+  void whatAThreadDidBeforeItIsNoCause(String relation, boolean heard) throws RuleException {
+    assertThat(afterThreadReadsOne(relation, heard).counts("paid").violated()).isEqualTo(1);
+  }
+
+  private static Scene afterThreadReadsOne(String relation, boolean heard) throws RuleException {
+    var other =
+        new Scene(
+            "rule paid { when Dock sends Release(shipment: s) must be "
+                + relation
+                + " by Bank sends Ack(shipment: s) within 1m }");
+    other.pass(ofSeconds(1));
+    Entity giver = other.east.start("Clerk", 1);
+    Sent old = giver.wakes().sends("set-up");
+    for (int step = 0; step < 2_000; step++) {
+      giver.wakes();
+    }
+    other.pass(ofSeconds(2));
+    Sent ack = other.east.start("Bank", 1).wakes().sends(new Ack(7));
+    Sent go = other.east.thread("pool").waitsFor(heard ? ack : old).joins(old).sends("go");
+    other.west.start("Dock", 1).receives(go).sends(new Release(7));
+    other.pass(ofSeconds(2));
+    return other;
   }
 
   private void ageRecords() {

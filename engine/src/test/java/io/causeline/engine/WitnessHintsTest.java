@@ -123,6 +123,30 @@ class WitnessHintsTest {
     assertThat(asked[2]).isEqualTo(asked[1]).isPositive();
   }
 
+  @ParameterizedTest(name = "through the ends alone: {0}")
+  @ValueSource(booleans = {false, true})
+  void manyThreadsOnTheWayHideNoActorAndPassNoThrough(boolean through) throws RuleException {
+    Scene scene = learningAtOnce(PAID.formatted(through ? "through Clerk" : ""));
+    long[] asked = new long[3];
+    for (int id = 1; id <= 2; id++) {
+      Entity bank = scene.east.start("Bank", id);
+      bank.wakes().sends(new Ack(id));
+      Sent word = bank.wakes().sends("ready");
+      for (int hop = 0; hop < 8; hop++) {
+        word = scene.east.thread("pool").joins(word).sends("on");
+      }
+      for (int hop = 0; hop < 4; hop++) {
+        word = scene.east.start("Clerk", 10 * id + hop).receives(word).sends("on");
+      }
+      scene.east.start("Dock", id).receives(word).sends(new Release(id));
+      scene.pass(ofSeconds(2));
+      asked[id] = scene.engine.questions();
+    }
+
+    assertThat(scene.counts("paid").held()).isEqualTo(through ? 0 : 2);
+    assertThat(asked[2] == asked[1]).isEqualTo(!through);
+  }
+
   @ParameterizedTest(name = "caused: {0}, hops of {1} ms")
   @CsvSource({"false, 0", "false, 70", "true, 0", "true, 70"})
   void thatAnEventIsNoCauseNeedsNoQuestion(boolean caused, int hopMillis) throws RuleException {

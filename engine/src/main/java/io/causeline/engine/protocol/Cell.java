@@ -16,7 +16,7 @@ import java.nio.ByteOrder;
  *    one word for each {@link Use}
  *    [first receive: record, actor]   Both are 0 until it is found. The record is -1 if none is.
  *                                     For a receive, it is that of a message which its step sent.
- *    [senders, nearest first: record, actor]   A continuation's record is negated.
+ *    [senders, nearest first: record, actor]   A continuation's record is negated, and -1 stands for any that are left out.
  *    [each sender's name, or 0]   See {@link io.causeline.engine.plan.ThroughNames}.
  *    [values: the actor's id and the fields, as batches have them]
  * </pre>

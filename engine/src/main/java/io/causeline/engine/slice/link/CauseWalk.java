@@ -21,6 +21,9 @@ final class CauseWalk {
   /** An event with no parent among so many causes in one slice goes without one. */
   private static final int CAUSES_MAX = 32;
 
+  /** So many of a cell's senders may be {@linkplain #keepsRoom kept}. */
+  static final int SENDERS_KEPT = 3;
+
   /** So many walks are read ahead together. */
   static final int READ_AHEAD = 256;
 
@@ -29,6 +32,12 @@ final class CauseWalk {
   int senderCount;
   long parent;
   long flags;
+
+  /**
+   * Whether the last places for senders are kept for the application's actors. A way through a
+   * server or a stream would fill them with threads and strands, whose order no witness uses.
+   */
+  boolean keepsRoom;
 
   /** The parent's position, if the walk has ended at it in this slice. */
   int parentAt;
@@ -130,6 +139,10 @@ final class CauseWalk {
       if (!staysInStep && (hop & (Hops.CAUSE_IN_DOUBT | Hops.WAIT)) != 0) {
         flags &= ~Cell.SHARES_PARENTS_CAUSES;
       }
+      if (staysInStep && hasNoSteps(records.type(child))) {
+        // What a thread or a stream did before comes first, but may be any other work.
+        flags &= ~(Cell.SHARES_PARENTS_CAUSES | Cell.LISTS_ALL_SENDERS);
+      }
       flags &= (hop & Hops.ONE_CAUSE) == 0 ? ~Cell.NO_OTHER_CAUSES : -1L;
       // Until the parent's kind is known, only a receive is sure to be its effect.
       setCaused(!staysInStep && (hop & Hops.RECEIVES_CAUSE) != 0);
@@ -169,10 +182,12 @@ final class CauseWalk {
     return type.readsResult()
         && !CrossingRecord.isRead(type)
         && !type.isUndecided()
-        && type.role.nature() != Role.Nature.OPAQUE
-        && type.role.nature() != Role.Nature.THREAD
         && Stamp.isRecord(records.previous(position))
         && !records.table.seemsWithin(records.cause(position), OpenWitnesses.USUAL_REACH);
+  }
+
+  private static boolean hasNoSteps(RecordType type) {
+    return type.role.nature() == Role.Nature.OPAQUE || type.role.nature() == Role.Nature.THREAD;
   }
 
   /** A {@code through} passes the thread that has read, or a stream along the element's causes. */
@@ -196,7 +211,7 @@ final class CauseWalk {
       parentAt = position;
       setCaused(((flags & Cell.CAUSED_BY_PARENT) | (hop & Hops.CAUSES_WHAT_FOLLOWS)) != 0);
       return true;
-    } else if (!sameActor && senderCount < senderRoom) {
+    } else if (!sameActor && hasRoomFor(records, position, hop)) {
       long id = records.id(position);
       if ((hop & Hops.ON_STRAND) == 0 && isListed(id, records.hops.actor(position))) {
         return false;
@@ -205,9 +220,22 @@ final class CauseWalk {
       names[senderCount] = (hop & Hops.NAMED) == 0 ? 0 : records.hops.names.of(records, position);
       senders[2 * senderCount++ + 1] = records.hops.actor(position);
     } else if (!sameActor) {
+      if (senderCount < senderRoom
+          && (senderCount == 0 || senders[2 * senderCount - 2] != Stamp.UNKNOWN)) {
+        // No `through` passes this stand-in for those that are left out.
+        senders[2 * senderCount] = Stamp.UNKNOWN;
+        names[senderCount] = 0;
+        senders[2 * senderCount++ + 1] = 0;
+      }
       flags &= ~Cell.LISTS_ALL_SENDERS;
     }
     return false;
+  }
+
+  private boolean hasRoomFor(Records records, int position, long hop) {
+    int room = senderRoom - senderCount;
+    return room > (keepsRoom ? SENDERS_KEPT : 0)
+        || (room > 0 && (hop & Hops.ON_STRAND) == 0 && !records.type(position).role.isFrameworks());
   }
 
   /** A later record of the same actor and node shows all that this one would. */

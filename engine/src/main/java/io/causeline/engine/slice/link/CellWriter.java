@@ -100,6 +100,11 @@ final class CellWriter {
       carriers = new Carriers(rules, hints);
       usualSenders = hints.longPaths() ? SENDERS_ON_LONG_PATHS : ThroughNames.USUAL_SENDERS;
       sendersMax = Math.min(Cell.SENDERS_MAX, Math.max(usualSenders, rules.throughNames().senders));
+      walk.keepsRoom = hints.longPaths() && sendersMax + CauseWalk.SENDERS_KEPT <= Cell.SENDERS_MAX;
+      if (walk.keepsRoom) {
+        sendersMax += CauseWalk.SENDERS_KEPT;
+        usualSenders = sendersMax;
+      }
       findsEffects = rules.slots().stream().anyMatch(Slot::needsFirstEffect);
       needsOfSlots = new long[rules.slots().size() + 1];
       rules.slots().forEach(slot -> needsOfSlots[slot.id] = needsOf(slot));

@@ -34,6 +34,7 @@ public final class OpenWitnesses {
   private static final int RECEIVE_WORDS = 3;
   private static final int ROOM_MASK = Cell.SENDERS_MAX;
   private static final long UNFINISHED = ROOM_MASK + 1;
+  private static final long KEEPS_ROOM = 2 * UNFINISHED;
 
   private final LongArrayList walks;
 
@@ -65,7 +66,7 @@ public final class OpenWitnesses {
   void addWalk(long key, CauseWalk walk, int room, int cell) {
     walks.add(key);
     walks.add(walk.parent);
-    walks.add(walk.flags | room);
+    walks.add(walk.flags | room | (walk.keepsRoom ? KEEPS_ROOM : 0));
     walks.add(walk.lastActor);
     places.add(cell);
   }
@@ -181,6 +182,7 @@ public final class OpenWitnesses {
         int position = records.table.position(walks[at + 1]);
         if (position != PieceTable.ELSEWHERE && (records.hops.hop(position) & Hops.PRESENT) != 0) {
           int room = (int) walks[at + 2] & ROOM_MASK;
+          walk.keepsRoom = (walks[at + 2] & KEEPS_ROOM) != 0;
           walk.resume(records, position, walks[at], walks[at + 2], walks[at + 3], room);
           out.varint(at / WALK_WORDS + 1).int64(walk.parent).int64(walk.lastActor);
           boolean goesOn = walk.unfinished && records.mayFind(walk.parent);
@@ -272,7 +274,8 @@ public final class OpenWitnesses {
       }
     }
     walks.set(walk + 1, (state & UNFINISHED) == 0 ? Stamp.NONE : parent);
-    walks.set(walk + 2, state & CauseWalk.FLAGS | room - senders);
+    long keepsRoom = walks.getLong(walk + 2) & KEEPS_ROOM;
+    walks.set(walk + 2, state & CauseWalk.FLAGS | keepsRoom | room - senders);
   }
 
   /** Drops, from both lists, the entries whose record has been set to none. */
