@@ -29,6 +29,16 @@ and says that there may be more. After that an element costs one comparison.
 
 `statefulMap` and `statefulMapConcat` stay unknown. Their state may be a group, which is a cause, or a set of keys seen, which is none. `scan`'s result is by definition a function of all elements so far.
 
+## What an element pays
+
+20,000 elements went through `map`, `filter` and `map` to `Sink.ignore`, 1,200 times. These are nanoseconds an element: the 5th percentile of the rounds, in each JVM, on 3 cores of a busy machine.
+
+| No agent | Before | After |
+|---|---|---|
+| 93, 129, 89 | 202, 250, 204, 253, 210, 283 | 263, 264, 279, 249, 261, 291 |
+
+The medians differ by 34 ns, or about 7 for each stage, and the ranges overlap. Casting each connection to one interface only, to spare the JVM's cache of subtypes, changed nothing: 254, 266 and 248.
+
 ## Saying why
 
 The aside that marks unknown causes now bears the stage's name. Before, a step that acted only for unknown elements needed no aside, so this is one more record for each such step that sends.

@@ -36,6 +36,19 @@ Tests, staging and rare branches thus have every line in their first report. An 
 
 Each monitor reads the forks of the 64 latest open groups from the ledger, and tells its agents. That needs no new stored data, and ends by itself when a group is resolved.
 
+## What a message pays
+
+One actor sent 1,000 messages in a loop, 1,200 times, beside a real monitor. These are nanoseconds a send: the 5th percentile of the rounds, in each of three JVMs on 3 cores of a busy machine.
+Each "after" also has the other changes of that hour.
+
+| A send that | No agent | Before; after | The same, a quarter of an hour later |
+|---|---|---|---|
+| A rule names | 21, 24, 23 | 152, 159, 154; 165, 155, 156 | 148, 149, 135; 130, 121, 136 |
+| No rule names | The same | 58, 73, 72; 81, 78, 75 | 54, 53, 46; 47, 44, 48 |
+
+So the cost is within the noise of about 10 ns. `bench/run agent-cost` could not tell it either: its `MESSAGE` added 130 and 239 ns before, and 113 and 198 after.
+A persistent actor's message allocates 8 bytes more. What the weaving adds to an application's start was not measured.
+
 ## Helpers
 
 Real code asks through a helper, such as Ditto's `AskWithRetry`, so every fork had the helper's line. Marking each call that passes a reference would miss a helper that keeps its reference in a field,
