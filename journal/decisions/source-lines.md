@@ -49,6 +49,11 @@ Each "after" also has the other changes of that hour.
 So the cost is within the noise of about 10 ns. `bench/run agent-cost` could not tell it either: its `MESSAGE` added 130 and 239 ns before, and 113 and 198 after.
 A persistent actor's message allocates 8 bytes more. What the weaving adds to an application's start was not measured.
 
+## Calls that are not woven
+
+At first these lost the lines that the stack had given them: a request to an HTTP client, a Kafka record, `ref::tell`. No test saw it, and an example's output did.
+Weaving each client's calls would need a list of them. So a send with a record and no site reads the stack, on the credit of one more line. Four looks in a row that find nothing make that line rest.
+
 ## Helpers
 
 Real code asks through a helper, such as Ditto's `AskWithRetry`, so every fork had the helper's line. Marking each call that passes a reference would miss a helper that keeps its reference in a field,

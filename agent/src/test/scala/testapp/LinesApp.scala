@@ -35,7 +35,7 @@ object LinesApp {
     system.spawn(TypedTeller(sink), "typed") ! Go
     system.spawn(TypedWriter(sink), "writer") ! Go
     system.actorOf(Props(new ClassicWriter(sink.toClassic))) ! Go
-    require(heard.tryAcquire(22 + Flood, 60, SECONDS))
+    require(heard.tryAcquire(23 + Flood, 60, SECONDS))
   }
 }
 
@@ -54,6 +54,7 @@ final class ClassicTeller(sink: ClassicRef) extends AbstractActor {
     val (result, stage) = (Said(here(), "pipeTo"), Said(here(), "pipedStage")); Future(result).pipeTo(sink); Patterns.pipe(CompletableFuture.completedFuture(stage), dispatcher).to(sink)
     system.scheduler.scheduleOnce(1.milli, sink, Said(here(), "scheduleOnce"))
     Source.single(Said("", "unwoven")).runWith(Sink.actorRef(sink, Said("", "unwoven"), identity))(org.apache.pekko.stream.Materializer(system))
+    classOf[ClassicRef].getMethod("tell", classOf[Object], classOf[ClassicRef]).invoke(sink, Said(here(), "indirect"), getSelf())
     Helper.tell(sink, here())
     Future(()).foreach(_ => Helper.tell(sink, here()))
     for (_ <- 1 to Flood) sink ! Said(here(), "flood")

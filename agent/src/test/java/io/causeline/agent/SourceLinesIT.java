@@ -44,7 +44,8 @@ class SourceLinesIT {
         records.of(RecordKind.STEP).stream().filter(it -> it.message().equals("Said")).toList();
     assertThat(receives)
         .filteredOn(it -> !isOfFlood(it))
-        .hasSize(22)
+        .filteredOn(it -> sendsAreNamed || !"indirect".equals(it.fields().get("way")))
+        .hasSize(sendsAreNamed ? 23 : 22)
         .allSatisfy(
             it ->
                 assertThat(lineOfSend(it))

@@ -307,7 +307,7 @@ public final class RecordWriter {
   /** The reading for a send's own record. */
   @ForceInline
   Reading located(Registration node, Reading send, int site) {
-    return site == Sites.NONE
+    return site == Sites.NONE && !send.watched()
         ? send
         : send.sources().at(site, node.clock().notEarlierThan(), locator);
   }

@@ -3,9 +3,30 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.Locator;
 import io.causeline.recorder.Sites;
 import io.causeline.recorder.fields.Modules;
+import java.util.List;
 
 /** Finds the application's lines in a stack. */
 public final class StackSites implements Locator {
+  /** These run work that was set up elsewhere, so their caller did not ask for the send. */
+  private static final List<String> RUNNERS =
+      List.of(
+          "scala.concurrent.",
+          "java.util.concurrent.",
+          ".actor.typed.Behavior$",
+          ".stream.impl.fusing.GraphInterpreter");
+
+  @Override
+  public int ofSend() {
+    for (StackTraceElement frame : new Throwable().getStackTrace()) {
+      if (isForwarder(frame) || RUNNERS.stream().anyMatch(frame.getClassName()::contains)) {
+        return Sites.NONE;
+      } else if (CallSites.isApplications(frame.getClassName())) {
+        return siteOf(frame);
+      }
+    }
+    return Sites.NONE;
+  }
+
   @Override
   public int ofFailure(Throwable failure) {
     for (StackTraceElement frame : stackOf(failure)) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An event with a record has its line in that record's shape, which a batch spells out once. A
  * send with no record needs an aside before it. So it gets one only while its line is seldom used,
  * or once a report has shown such a send as a fork. Only for a line that is seldom used is the
- * stack read, to see who has called a helper. See journal/decisions/source-lines.md.
+ * stack read, to see who has called a helper or a library. See journal/decisions/source-lines.md.
  *
  * <p>Threads may race here, which at worst makes a reading or an aside more.
  */
@@ -74,7 +74,10 @@ public final class SourceLines {
             unlocated.role.role.className(), Objects.requireNonNull(unlocated.shape()).name());
   }
 
-  /** The reading for an event's own record. With a locator, it may have a helper's caller too. */
+  /**
+   * The reading for an event's own record. With a locator, it may have a helper's caller too, or a
+   * line though there is no site.
+   */
   @ForceInline
   public Reading at(int site, long now, @Nullable Locator locator) {
     Line line = find(ownRecords, site);
@@ -88,15 +91,32 @@ public final class SourceLines {
     if (known == null && ownRecords.length == LINES_MAX) {
       return unlocated;
     }
-    Line line = known != null ? known : new Line(site, unlocated.from(sourceOf(site)));
+    Line line =
+        known != null
+            ? known
+            : new Line(site, site == Sites.NONE ? unlocated : unlocated.from(sourceOf(site)));
     if (known == null) {
       ownRecords = with(ownRecords, line);
     }
     if (line.pay(now)) {
-      return withCaller(line, locator);
+      return site == Sites.NONE ? fromStack(line, now, locator) : withCaller(line, locator);
     }
     line.rest(now);
     return line.reading;
+  }
+
+  /** For a call to an HTTP client, say. A library's own sends show no line, and then it rests. */
+  private Reading fromStack(Line noSite, long now, @Nullable Locator locator) {
+    int site = locator == null ? Sites.NONE : locator.ofSend();
+    if (site != Sites.NONE) {
+      noSite.callerTries = CALLER_TRIES;
+      return at(site, now, locator);
+    } else if (noSite.callerTries > 1) {
+      noSite.callerTries--;
+    } else {
+      noSite.rest(now);
+    }
+    return unlocated;
   }
 
   /** The reading of the aside that must come just before a send with no record, if one must. */
