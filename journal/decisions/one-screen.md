@@ -38,6 +38,11 @@ A link between two rows is the chain's own, or a path with its hidden events. A 
 | Reports | Rows before | Rows now |
 |---|---|---|
 | Ditto, 15 reports | 165 to 251 | 15 to 24 |
-| The simulator's 20 rules, 255 reports of one log, replayed by 0.7.0 and now | 25.0 on average, at most 44 | 14.7, at most 24 |
+| The simulator's 20 rules, 255 reports of one log, replayed by 0.7.0 and now | 25.0 on average, at most 44 | 14.5, at most 24 |
 
-None of the 255 has more rows than before. Three had more lines in all, since a request that had got all the way was followed to its very end. It no longer is.
+None of the 255 has more rows than before, or more lines in all. Three did at first, since a request that had got all the way was followed to its very end.
+
+## Whether it can be acted on
+
+`lab/plants` has five programs with a bug each. Their first reports gave every ask the line of the helper that made it, as Ditto's did, which led to [the helper's caller](source-lines.md).
+A callback has no line. In `booking` the faulty callback shares its line with its ask, so that bug is easier to place than others of its kind would be.

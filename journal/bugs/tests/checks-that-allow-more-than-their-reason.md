@@ -7,7 +7,7 @@
 | `SingleFaultsTest`, on findings that waited long | It demands no refusal, where it demanded some. No test of the simulation now has the ledger refuse findings as too late, though `SimLedger` still has that path | Open. Test the path, or delete it |
 | `SingleFaultsTest.gapsThatComeLongAfterwardsLieUnderTheOverdueGap` | An existing gap whose start moves back | Fixed |
 | `lab/check upgrade` | Any exit 2 of the old simulator, whatever its cause | Open |
-| `ChainDuties` | Nine matches after any earlier exit, however unrelated | Fixed. It allows one more for each shown match, up to three, that comes before an exit which may be the crossing that the trigger's past has read |
+| `ChainDuties` | Nine matches after any earlier exit, however unrelated | Fixed. It allows one more for each shown match, up to three, that comes before an exit which may be the crossing that the trigger's past has read. The contract allows the same for a match whose order may pass between namesakes, which the old check wrongly refused (seed 27000000221) |
 | `ReportAudit.hasBindingsOf` | A race's suspect that leaves out any value but the trigger's. The manual drops only those that differ | Open |
 | `Simulation` | Any count that is too high, if it says `inexact` | It stands. Only a lost majority or a full log may say so, and then nothing bounds the count |
 | The property test's `Monitors` | A late answer under the stand-in for the overdue gap, in strict mode too | It stands. Strict mode excuses no known limit, and this is none any more: the gap follows from the stored progress, so no write can be late. `OverdueTest`, the simulation and the find waits-add-up hold the real one to the stand-in's bounds. The three seeds get a gap in time, and no faster report |

@@ -176,7 +176,7 @@ public final class Furthest {
   }
 
   private void addStop(Vertex record) {
-    Vertex step = stepOf(record);
+    Vertex step = record.type.role.isFrameworks() ? null : stepOf(record);
     Vertex stop = step == null ? null : Effects.stopAfter(graph, step, until, STEPS_BEFORE_A_STOP);
     Event shown = stop == null || stop.type.isUndecided() ? null : chain.event(stop.id);
     if (step != null && stop != null && shown != null) {

@@ -25,6 +25,7 @@ class RareCasesTest {
     "12400003313, a fork lies behind a wait that only another match shows",
     "102400003235, so does the only one",
     "167400004629, a hot key's late match is ordered after its trigger",
+    "27000000221, a namesake leaves the order of a near match unknown",
     "167015002547, an early read has a lower clock than its write"
   })
   void passes(long seed, String what) {

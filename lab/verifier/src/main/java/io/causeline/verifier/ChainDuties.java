@@ -149,16 +149,40 @@ final class ChainDuties {
         "a matching event that is not ordered before the trigger");
     requireCounted();
     if (shown.length > 2 * MATCHES_SHOWN
-        && shown.length > 2 * MATCHES_SHOWN + mayBeOrderedByExits(shown)) {
+        && shown.length > 2 * MATCHES_SHOWN + withUnknownOrder(shown)) {
       lacking.add("it shows " + shown.length + " matches that are not ordered before the trigger");
     }
   }
 
   /**
-   * Counts the matches, up to three, after which an exit may be the crossing that was read before
-   * the trigger. The monitors cannot tell whether those are ordered, and show as many more.
+   * Counts the matches, up to three, of which the monitors cannot tell whether they are ordered.
+   * They show as many more.
    */
-  private long mayBeOrderedByExits(int[] matches) {
+  private long withUnknownOrder(int[] matches) {
+    int[] openEnds = IntStream.concat(exitsThatMayBeRead(), endsWithNamesakes()).toArray();
+    return Arrays.stream(matches)
+        .filter(match -> Arrays.stream(openEnds).anyMatch(end -> leads(match, end)))
+        .limit(MATCHES_SHOWN)
+        .count();
+  }
+
+  /** The last event of each life that may go on in a namesake in the trigger's past. */
+  private IntStream endsWithNamesakes() {
+    return IntStream.range(0, run.laneOwner.length)
+        .filter(life -> run.laneOwner[life] == life)
+        .filter(
+            life ->
+                desk.lives()
+                    .withId(run.actorId(life))
+                    .intStream()
+                    .filter(
+                        other -> other != life && run.actorKind(other).equals(run.actorKind(life)))
+                    .anyMatch(other -> leads(run.laneFirst[other], trigger)))
+        .map(life -> run.laneEnd(life) - 1);
+  }
+
+  /** Each may be the crossing that the trigger's past has read. */
+  private IntStream exitsThatMayBeRead() {
     long lastRead =
         IntStream.range(0, run.size)
             .filter(event -> run.received(event) != Run.NONE && run.isExit(run.received(event)))
@@ -166,14 +190,8 @@ final class ChainDuties {
             .mapToLong(run::time)
             .max()
             .orElse(Long.MIN_VALUE);
-    int[] exits =
-        IntStream.range(0, run.size)
-            .filter(event -> run.isExit(event) && run.time(event) - desk.tolerance() <= lastRead)
-            .toArray();
-    return Arrays.stream(matches)
-        .filter(match -> Arrays.stream(exits).anyMatch(exit -> leads(match, exit)))
-        .limit(MATCHES_SHOWN)
-        .count();
+    return IntStream.range(0, run.size)
+        .filter(event -> run.isExit(event) && run.time(event) - desk.tolerance() <= lastRead);
   }
 
   private boolean leads(int event, int later) {
