@@ -17,6 +17,7 @@ import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -181,21 +182,29 @@ public final class ApiClient {
 
   /** Passes on the reports that fit, in the search's order, up to a limit. */
   public void search(ReportSearch search, long limit, Consumer<Report> consumer) {
+    searchJson(search, limit, json -> consumer.accept(parseReport(json)));
+  }
+
+  /** The same for a reader that only passes the JSON on. */
+  public void searchJson(ReportSearch search, long limit, Consumer<String> consumer) {
     search("reports", search, limit, consumer);
   }
 
-  /** The same for suspects. */
+  /** As {@link #search}, for suspects. */
   public void suspects(ReportSearch search, long limit, Consumer<Report> consumer) {
-    search("suspects", search, limit, consumer);
+    search("suspects", search, limit, json -> consumer.accept(parseReport(json)));
   }
 
-  private void search(String path, ReportSearch search, long limit, Consumer<Report> consumer) {
+  public static Report parseReport(String json) {
+    return parse(json.getBytes(StandardCharsets.UTF_8), Report.class);
+  }
+
+  private void search(String path, ReportSearch search, long limit, Consumer<String> consumer) {
     String next = null;
     for (long left = limit; left > 0; ) {
       String query =
           Math.min(left, ReadRoutes.PAGE_MOST) + Query.of(search) + Query.parameter("page", next);
-      StoredFindings.Page page =
-          read("/api/v1/" + path + "?limit=" + query, StoredFindings.Page.class);
+      StoredFindings.JsonPage page = PageJson.read(relay("/api/v1/" + path + "?limit=" + query));
       page.reports().forEach(consumer);
       next = page.next();
       left = next == null ? 0 : left - page.reports().size();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.api.export.Export;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SoughtKey;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
@@ -127,7 +128,14 @@ final class ReadRoutes {
 
   private void reports(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
-    answer(http, archive().search(Query.orderedSearch(http), Query.text(http, "page"), limit));
+    ReportSearch search = Query.orderedSearch(http);
+    String page = Query.text(http, "page");
+    if (Query.flag(http, "chains", true)) {
+      http.contentType("application/json")
+          .result(PageJson.write(archive().searchJson(search, page, limit)));
+    } else {
+      answer(http, archive().search(search, page, limit));
+    }
   }
 
   private void suspects(Context http) {

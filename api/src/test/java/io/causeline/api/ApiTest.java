@@ -72,6 +72,20 @@ class ApiTest {
   }
 
   @Test
+  void reportsThatArePassedOnAsJsonAreTheOnesThatAreStored() {
+    List<Report> odd =
+        List.of(
+            Samples.report(880_000, "passed-on", "é\"}],\"next\":🚚"),
+            Samples.report(880_001, "passed-on", "{"));
+    monitor.store(odd);
+    List<Report> read = new ArrayList<>();
+    var search = new ReportSearch("passed-on", null, null, null, null, null).fromTheEarliest();
+    client.searchJson(search, 9, json -> read.add(ApiClient.parseReport(json)));
+
+    assertThat(read).map(it -> it.acknowledged(null)).isEqualTo(odd);
+  }
+
+  @Test
   void pagesThroughEveryReportOnce() {
     monitor.store(Samples.reports(1000, 250, "paged"));
     List<Report> found = new ArrayList<>();

@@ -86,10 +86,16 @@ final class ReportsCommand implements Callable<Integer> {
   }
 
   private void list(ApiClient client, boolean selects) {
-    if (selects) {
-      selection.find(client, Objects.requireNonNullElse(limit, Long.MAX_VALUE), this::printOnce);
+    ReportSearch search = selects ? selection.checked(client) : ReportSearch.ALL.fromTheEarliest();
+    long most = Objects.requireNonNullElse(limit, Long.MAX_VALUE);
+    if (format == Export.JSON) {
+      // The ledger escapes the characters beyond 16 bits, which should be there for grep.
+      client.searchJson(
+          search,
+          most,
+          it -> Out.line(it.contains("\\uD8") ? Export.JSON.of(ApiClient.parseReport(it)) : it));
     } else {
-      client.search(ReportSearch.ALL.fromTheEarliest(), Long.MAX_VALUE, this::printOnce);
+      client.search(search, most, this::printOnce);
     }
     if (printed.isEmpty() && format == null) {
       Out.line(

@@ -71,8 +71,8 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   @Override
-  public Page search(ReportSearch search, @Nullable String page, int limit) {
-    return query(archive -> archive.search(search, page, limit));
+  public JsonPage searchJson(ReportSearch search, @Nullable String page, int limit) {
+    return query(archive -> archive.searchJson(search, page, limit));
   }
 
   @Override

@@ -155,8 +155,11 @@ public final class RemoteArchive implements StoredFindings {
   }
 
   @Override
-  public Page search(ReportSearch search, @Nullable String page, int limit) {
-    return Objects.requireNonNull(ask(Kind.SEARCH, page, 0, limit, search).page());
+  public JsonPage searchJson(ReportSearch search, @Nullable String page, int limit) {
+    Answer answer = ask(Kind.SEARCH, page, 0, limit, search);
+    return new JsonPage(
+        answer.items().stream().map(it -> Objects.requireNonNull(it.written()).json()).toList(),
+        Objects.requireNonNull(answer.page()).next());
   }
 
   @Override
@@ -234,13 +237,19 @@ public final class RemoteArchive implements StoredFindings {
       case REPORTS_AFTER -> listing(archive.reportsAfter(asked.sequence(), asked.limit()));
       case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
       case JSON_AFTER -> listing(archive.jsonAfter(asked.sequence(), asked.limit(), asked.kinds()));
-      case SEARCH, SUSPECTS -> {
+      case SEARCH -> {
+        JsonPage page =
+            archive.searchJson(Objects.requireNonNull(asked.search()), asked.text(), asked.limit());
+        List<Item> items =
+            page.reports().stream()
+                .map(json -> Item.of(new Change<>(0, new Written(Written.Kind.REPORT, json))))
+                .toList();
+        yield new Answer(items, new Page(List.of(), page.next()), List.of(), null);
+      }
+      case SUSPECTS -> {
         ReportSearch search = Objects.requireNonNull(asked.search());
-        Page page =
-            asked.kind() == Kind.SEARCH
-                ? archive.search(search, asked.text(), asked.limit())
-                : archive.suspects(search, asked.text(), asked.limit());
-        yield new Answer(List.of(), page, List.of(), null);
+        yield new Answer(
+            List.of(), archive.suspects(search, asked.text(), asked.limit()), List.of(), null);
       }
       case REFUSED -> listing(archive.refusedBy(id, asked.sequence(), asked.limit()));
       case CATALOG -> new Answer(archive.catalog(), List.of(), List.of(), Map.of());

@@ -71,7 +71,17 @@ public interface StoredFindings {
   List<Change<Written>> jsonAfter(long sequence, int limit, Set<Written.Kind> kinds);
 
   /** Reports that fit, by {@code settledAt}. {@code page} is an earlier result's next. */
-  Page search(ReportSearch search, @Nullable String page, int limit);
+  default Page search(ReportSearch search, @Nullable String page, int limit) {
+    JsonPage found = searchJson(search, page, limit);
+    return new Page(
+        found.reports().stream()
+            .map(json -> Codec.read(json.getBytes(StandardCharsets.UTF_8), Report.class))
+            .toList(),
+        found.next());
+  }
+
+  /** The same as JSON, for a reader that only passes it on. */
+  JsonPage searchJson(ReportSearch search, @Nullable String page, int limit);
 
   /** The same for the suspects of all gaps. */
   Page suspects(ReportSearch search, @Nullable String page, int limit);
@@ -152,6 +162,9 @@ public interface StoredFindings {
 
   /** {@code next} is null on the last page. */
   record Page(List<Report> reports, @Nullable String next) {}
+
+  /** The same, with each report as JSON on one line. */
+  record JsonPage(List<String> reports, @Nullable String next) {}
 
   /**
    * Reports that look like one bug.

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -116,13 +117,20 @@ final class ArchiveReader implements StoredFindings {
   }
 
   @Override
-  public Page search(ReportSearch search, @Nullable String page, int limit) {
-    return search(reportIndexes(), search, page, limit);
+  public JsonPage searchJson(ReportSearch search, @Nullable String page, int limit) {
+    List<String> found = new ArrayList<>();
+    String next =
+        search(
+            reportIndexes(), search, page, limit, id -> found.add(stored(id).orElseThrow().json()));
+    return new JsonPage(found, next);
   }
 
   @Override
   public Page suspects(ReportSearch search, @Nullable String page, int limit) {
-    return search(suspectIndexes(), search, page, limit);
+    List<Report> found = new ArrayList<>();
+    String next =
+        search(suspectIndexes(), search, page, limit, id -> found.add(suspect(id).orElseThrow()));
+    return new Page(found, next);
   }
 
   private SearchIndexes suspectIndexes() {
@@ -133,21 +141,25 @@ final class ArchiveReader implements StoredFindings {
     return new SearchIndexes(reading, "", this::report);
   }
 
-  private Page search(
-      SearchIndexes indexes, ReportSearch search, @Nullable String page, int limit) {
+  /** Has each id of one page read, and gives the next page. */
+  private @Nullable String search(
+      SearchIndexes indexes,
+      ReportSearch search,
+      @Nullable String page,
+      int limit,
+      Consumer<String> read) {
     if (page != null && !page.matches("[0-9a-f]{16}.+")) {
       throw new RefusedException("the page is not one that an earlier answer gave as its next");
     }
     List<String> places = indexes.places(indexes.withWholeGroup(search), page, limit + 1);
     bytesSkipped = bytesRead();
-    List<Report> reports = new ArrayList<>();
-    for (String place : places) {
-      if (reports.size() == limit || (!reports.isEmpty() && isPageFull())) {
-        return new Page(reports, place);
+    for (int at = 0; at < places.size(); at++) {
+      if (at == limit || (at > 0 && isPageFull())) {
+        return places.get(at);
       }
-      reports.add(indexes.at(place));
+      read.accept(Layout.idAt(places.get(at)));
     }
-    return new Page(reports, null);
+    return null;
   }
 
   @Override
