@@ -33,7 +33,7 @@ A race that is ordered by accident now shares a group with the same race that is
 
 The trigger's effects are followed to the window's end, up to 600 records, and three ends are shown: failures, dead letters and unhandled messages first, and then the longest branches.
 One end would often be a metric's. The cone of effects also holds the later sends of the trigger's own step, and whoever only waited for a result, so those are filtered out.
-"Nothing was seen to come of that" is said only if the cone is whole.
+That a branch ended there is said only if the cone is whole.
 
 The first version passed every test, and was wrong in three ways on Ditto:
 
@@ -42,6 +42,9 @@ The first version passed every test, and was wrong in three ways on Ditto:
 - Healthy Ditto publishes to dead letters where nobody subscribes. Such ends now take two places of the three at most.
 
 These questions come last. A chain gives up on old records after 48 rounds, and what only explains must not use those up. Nothing that explains can make a chain incomplete.
+
+Someone else's odd cases then found two false sentences. A request that looped 3,000 times "got as far as" the hop at which the search ended, so it now says "at least".
+And "nothing was seen to come of that" stood above the step's own timer, which fired after the window. A send has no record until it is received, so the sentence now speaks only of receives.
 
 ## Dead letters
 

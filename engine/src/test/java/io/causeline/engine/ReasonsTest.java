@@ -153,7 +153,7 @@ class ReasonsTest {
     assertThat(marked(report, Outline.Part.FURTHEST))
         .containsExactly("Metrics/1 RECEIVE Long", "Yard/1 RECEIVE Found");
     assertThat(why(report))
-        .contains("got as far as this: Yard 1 received Found. Nothing was seen to come of that");
+        .contains("got as far as this: Yard 1 received Found. No later message of that branch");
     assertThat(report.complete()).isTrue();
   }
 
@@ -191,6 +191,29 @@ class ReasonsTest {
 
     assertThat(marked(report, Outline.Part.FURTHEST)).containsExactly("Bank/1 RECEIVE Capture");
     assertThat(Freight.chain(report)).contains("Cache/1 RECEIVE Lookup");
+  }
+
+  @Test
+  void aRequestThatWasNotFollowedToItsEndSaysSo() throws RuleException {
+    scene = releaseMust(CONFIRMED);
+    Entity relay = scene.west.start("Relay", 1);
+    Sent hop = release();
+    for (int hops = 0; hops < 1_000; hops++) {
+      hop = relay.receives(hop).sends("hop");
+    }
+
+    assertThat(why(report())).contains("got at least as far as").doesNotContain("No later message");
+  }
+
+  @Test
+  void branchesThatAreNotShownAreCounted() throws RuleException {
+    scene = releaseMust(CONFIRMED);
+    Sent release = release();
+    for (int listener = 0; listener < 10; listener++) {
+      scene.west.start("Listener", listener).receives(release);
+    }
+
+    assertThat(why(report())).contains("Other branches are not shown: 7.");
   }
 
   @Test

@@ -19,9 +19,9 @@ public record Remark(Kind kind, String text) {
     /** A stop that explains a dead letter or a missing event. */
     @JsonProperty("end")
     END,
-    /** The event's node had stopped before the missing event was due. */
-    @JsonProperty("node-end")
-    NODE_END,
+    /** Said of the trigger, such as that a node had stopped before the missing event was due. */
+    @JsonProperty("note")
+    NOTE,
     /** Whom a dead letter did not reach. */
     @JsonProperty("meant-for")
     MEANT_FOR

@@ -87,26 +87,38 @@ public final class Furthest {
         Comparator.comparing(this::depthOf)
             .thenComparing(it -> it.record, Vertex.BY_CLOCK)
             .reversed();
+    List<Effect> leaves =
+        own.stream()
+            .filter(it -> !leadingOn.contains(it) && !isTrouble(it.record))
+            .filter(it -> fromOwing.isEmpty() || fromOwing.contains(it))
+            .sorted(furthestFirst)
+            .toList();
+    List<Effect> troubles = own.stream().filter(it -> isTrouble(it.record)).toList();
     List<Effect> ends =
-        Stream.concat(
-                own.stream().filter(it -> isTrouble(it.record)).limit(BRANCHES_SHOWN - 1),
-                own.stream()
-                    .filter(it -> !leadingOn.contains(it) && !isTrouble(it.record))
-                    .filter(it -> fromOwing.isEmpty() || fromOwing.contains(it))
-                    .sorted(furthestFirst))
+        Stream.concat(troubles.stream().limit(BRANCHES_SHOWN - 1), leaves.stream())
             .limit(BRANCHES_SHOWN)
             .toList();
     for (Effect end : ends) {
       addBranch(end, !effects.isCutShort());
     }
-    if (ends.isEmpty() && !effects.isCutShort()) {
-      chain.remark(
-          trigger.id(),
-          Remark.Kind.FURTHEST,
-          first.type.event() == EventKind.SEND && effects.all().size() == 1
-              ? "No receive of " + Summary.name(trigger) + " was recorded in the window."
-              : "Nothing was seen to come of " + Summary.name(trigger) + " in the window.");
+    int more = troubles.size() + leaves.size() - ends.size();
+    if (more > 0) {
+      say(
+          "Other branches are not shown: %s%d."
+              .formatted(effects.isCutShort() ? "at least " : "", more));
+    } else if (ends.isEmpty() && !effects.isCutShort()) {
+      String name = Summary.name(trigger);
+      boolean isUnreceived = first.type.event() == EventKind.SEND && effects.all().size() == 1;
+      say(
+          isUnreceived
+              ? "No receive of %s was recorded in the window. It may have been stashed, or lost on its way."
+                  .formatted(name)
+              : "No message that came of %s was received in the window.".formatted(name));
     }
+  }
+
+  private void say(String sentence) {
+    chain.remark(trigger.id(), Remark.Kind.NOTE, sentence);
   }
 
   private int depthOf(@Nullable Effect effect) {
@@ -127,7 +139,7 @@ public final class Furthest {
   }
 
   /** The longest way is taken, since a callback's set-up is a short cut past every hop. */
-  private void addBranch(Effect end, boolean isLast) {
+  private void addBranch(Effect end, boolean isWhole) {
     LongArrayList path = new LongArrayList();
     for (Effect at = end; at != null; at = deepestBefore(at)) {
       path.add(at.record.id);
@@ -138,16 +150,21 @@ public final class Furthest {
     if (shown == null) {
       return;
     }
+    // A send that nobody has received has no record, so only receives can be ruled out.
+    String rest =
+        isWhole
+            ? " No later message of that branch was received in the window."
+            : " What came of that could not all be followed.";
+    boolean isTrouble = isTrouble(end.record);
     chain.remark(
         shown.id(),
         Remark.Kind.FURTHEST,
-        "%s got as far as this: %s.%s"
+        "%s got %s as this: %s.%s"
             .formatted(
                 Summary.capitalized(Summary.name(trigger)),
+                isWhole || isTrouble ? "as far" : "at least as far",
                 Summary.sentence(shown),
-                isLast && !isTrouble(end.record)
-                    ? " Nothing was seen to come of that in the window."
-                    : ""));
+                isTrouble ? "" : rest));
     stuck.add(end.record);
   }
 
@@ -193,9 +210,7 @@ public final class Furthest {
         && node.hasEnded()
         && node.since() <= until
         && record.kind() != RecordKind.DEAD_LETTER) {
-      chain.remark(
-          trigger.id(),
-          Remark.Kind.NODE_END,
+      say(
           "The node %s had stopped by %s after %s, before the window closed."
               .formatted(node.name(), since(node.since()), Summary.name(trigger)));
     }

@@ -62,7 +62,7 @@ final class Marks {
           case FURTHEST -> mark(event.id(), Part.FURTHEST);
           case END -> mark(event.id(), Part.END);
           case MEANT_FOR -> kept.set(place);
-          case NODE_END -> {}
+          case NOTE -> {}
         }
         if (remark.kind() == Remark.Kind.CUT || remark.kind() == Remark.Kind.MEANT_FOR) {
           notes.merge(place, remark.text(), (one, other) -> one + "; " + other);
