@@ -368,15 +368,18 @@ class DeadNodeSearchTest {
     for (int page = 1; (long) page * PAGE < size; page++) {
       KilledJvm jvm = killed(FEW_BATCHES);
       Files.delete(jvm.ring);
+      byte[] sound = Files.readAllBytes(jvm.spool);
       damage(jvm.spool, page, filling);
-      long end = Files.size(jvm.spool);
+      byte[] damaged = Files.readAllBytes(jvm.spool);
+      int end = sound.length;
       successorOf(jvm).look();
 
       List<String> whole = new ArrayList<>();
       for (int batch = FEW_BATCHES - 1; batch >= 0; batch--) {
-        long start =
+        int start =
             end - SpoolFile.FRAME_HEAD - SpoolFile.BEFORE_BATCH - jvm.batches.get(batch).length;
-        if (page < start / PAGE || page > (end - 1) / PAGE) {
+        // A batch ends in zeros, and a page that holds only those may take no harm.
+        if (Arrays.equals(sound, start, end, damaged, start, end)) {
           int first = batch * KilledJvm.STEPS_IN_A_BATCH;
           whole.addAll(0, jvm.stepped.subList(first, first + KilledJvm.STEPS_IN_A_BATCH));
         }
