@@ -32,4 +32,6 @@ The diagram needs an end for each arrow, so it takes a send's receive out of the
 
 Mermaid draws the outline, with dashed arrows for paths. OTLP has a span for each row, and keeps the folded events as that span's events, so that nothing is lost. `--full` gives both as before.
 
+Pictures at 1280 by 800 of `examples/services`, and of Ditto's report of 291 events, had the trigger, the match, the fork and their lines in view. So had the line of `Receipt`.
+
 **Tests.** `web/test/chain.js` asks the browser itself what is in view, for an outline of 24 rows and 312 events. `ExportTest`.

@@ -116,6 +116,17 @@ class ExportTest {
   }
 
   @Test
+  void mermaidHasTheLineOfEachSendAndWhoFoundAnActorGone() {
+    Report plain = relayed(4);
+    List<Event> events = plain.events().stream().map(it -> it.from("Relay.java:7", null)).toList();
+    List<Link> links = new ArrayList<>(plain.links());
+    links.add(new Link("e0", plain.trigger(), Link.Kind.FOUND_GONE));
+
+    assertThat(Export.MERMAID.of(plain.withChain(true, List.of(), events, links)))
+        .contains("Note over a0: Relay.java#58;7", "a0-->>a2: found gone");
+  }
+
+  @Test
   void aNullFieldIsInEveryExport() {
     Report plain = Samples.report(1, "paid", "D-1");
     Event load =

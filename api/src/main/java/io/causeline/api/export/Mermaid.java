@@ -60,6 +60,8 @@ final class Mermaid {
           row.parts().stream().map(Outline.Part::word).collect(joining(", ")) + " - " + what);
     } else if (!hasArrow(event) && receive.isEmpty()) {
       note(event, what);
+    } else if (!source.isEmpty()) {
+      note(event, source);
     }
     if (row.note() != null) {
       note(event, row.note());
@@ -78,6 +80,8 @@ final class Mermaid {
     Event from = chain.get(path.from());
     if (path.kind() == Outline.Kind.MESSAGE) {
       message(from, to);
+    } else if (path.kind() == Outline.Kind.FOUND_GONE) {
+      body.append(line(lane(from) + "-->>" + lane(to) + ": ", "found gone"));
     } else if (path.kind() == Outline.Kind.PATH) {
       List<Event> via = path.via().stream().map(chain::get).toList();
       int drawn = received.contains(via.get(0).id()) ? 1 : 0;

@@ -118,6 +118,7 @@ final class Otlp {
   private void fill(ObjectNode span, Event event) {
     link(span, event);
     attribute(span, "causeline.actor", event.actor());
+    attribute(span, "causeline.path", event.path());
     attribute(span, "causeline.step", event.step());
     attribute(span, "causeline.part", chain.part(event).orElse(null));
     attribute(span, "code.namespace", event.actorClass());
