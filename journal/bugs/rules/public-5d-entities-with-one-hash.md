@@ -31,6 +31,8 @@ The engine already knew what to do when ids are hashed anew: a hand-off across t
 in its next incarnation. A review found it, in the engine's scene. A scheme now lasts for as long as its actors act (`NewSecretTest`). Doubting every time in which a new scheme begins was simpler, but lost a report that `ActorIdTest` rightly demands.
 A key owner takes the secret for `through` from the latest role that it has met. If that is the wrong one, no address fits, and a search decides.
 
+The cluster's id is secret only from those who choose entities' ids. Whoever can read `status`, the feed or a webhook knows it.
+
 **Cost.** One polynomial for each entity in each batch, which the earlier entry measured at 16 to 30 ns, and one multiplication for each record of an unsharded persistent actor.
 
 **What is left.** Rows from before 0.8.0 do not hold their keys, so two runs whose keys share a code left the same checkpoint. Keys get their secret only once all clauses start afresh.

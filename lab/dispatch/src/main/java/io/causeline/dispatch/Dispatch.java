@@ -133,6 +133,11 @@ public final class Dispatch implements Callable<Integer> {
   @Option(names = "--text-ids", description = "Ids are text of about a UUID's length.")
   boolean textIds;
 
+  @Option(
+      names = "--skip",
+      description = "Flows to pass over, so as to use no shipment of an earlier run.")
+  long skippedFlows;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -251,6 +256,7 @@ public final class Dispatch implements Callable<Integer> {
 
   private void generate(Generator generator, Site site, ActorSystem<?> system)
       throws InterruptedException {
+    generator.skip(skippedFlows);
     Lane root = Lane.ofThread(site.truth(), Surroundings.FRAMEWORK);
     try (Entrances others = entrances ? new Entrances(site, system, root) : null) {
       generate(

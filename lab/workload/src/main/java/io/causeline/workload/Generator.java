@@ -60,6 +60,11 @@ public final class Generator {
     nextReading = lane;
   }
 
+  /** Passes over so many flows, so that a later load uses none of an earlier one's shipments. */
+  public void skip(long flows) {
+    nextFlow += flows;
+  }
+
   /** Emits what is due so many seconds into the run, but at most {@code limit} events. */
   public void advanceTo(double seconds, int limit, Sink sink) {
     elapsed = seconds;
