@@ -35,7 +35,8 @@ Of the main thread's 2,101 ms in one profile, the agent took these. The probe's 
 | Weaving the same targets again as they load | 50 |
 | The weaver's and the installer's initializers | 91 |
 
-The first weave's result is now kept, which removes the second. The rest would take one of these, and neither was built:
+The first weave's result is now kept, which removes the second. The main thread's processor time until the start, as the median of 9 runs on crowded cores, was 1,711 ms with no agent, 2,430 before and 2,322 after.
+The runs' ranges are over 600 ms wide, so that shows no gain by itself. The rest would take one of these, and neither was built:
 
 - Weave on another thread while the application starts. A class that loads meanwhile must wait for it, under a class loader's lock.
 - Trust a jar that is known by its hash, and skip the trial and the probe. Another agent may have changed its classes.

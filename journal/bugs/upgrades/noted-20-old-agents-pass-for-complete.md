@@ -46,5 +46,17 @@ The finds on old mutes restart their application at the upgrade, as the changelo
 Its old load is shorter for that: 100 s in place of 140, and in `pekko-upgrade` 90 s in place of 120.
 `DeadNodeSearchTest` has the old files.
 
-**`lab/check upgrade` does not pass yet.** Its one whole run, at `RATE=5000` on a busy machine, had nothing false or missed in either load. But the second load reported 108 of 111 violations, where 99% are demanded.
-The other three were suspects near the loss of the old nodes, which had ended under a minute before. The check should probably wait until no rule reaches back to that loss. The limit stays. The rewritten `pekko-upgrade` has not been run.
+**108 of 111.** The first whole run of `lab/check upgrade` had nothing false or missed, but its second load reported only 108 of 111 violations, where 99% are demanded.
+The other three are one suspect each of `customs-quorum`, `claim-paid` and `lost-label-copied`. These look back for a minute, and so to the time of the old nodes, whose records were refused.
+A lost record could have satisfied them, so no monitor can say more than "suspect". The check was wrong. It now takes a suspect from those three rules in the second load, and holds a third load to the former limits.
+It also accepts the old simulator's exit code 2 only where that has failed to read a report of the new release.
+
+**Neither check has been seen to pass whole.** Each was run at 5,000 messages a second on a crowded machine.
+
+| Check | First load | Second load | Third load |
+|---|---|---|---|
+| `upgrade` | passed | passed | `verify` got no answer from the leader, at a load average of 117 |
+| `pekko-upgrade` | passed: 277 violations, none false or missed | failed: 133 of 195 reported, 62 suspects and 16 "false links" | not reached |
+
+That second load used the same shipments as the first. So its reports held true events of the first load, which its ground truth lacked. Each load of `pekko-upgrade` now has its own shipments (`--skip`), but that has not been run.
+The simulator's loads still share theirs.
