@@ -54,6 +54,12 @@ An end that the agent has forgotten is known only by its name's code. Finding it
 Three of six kinds of dead letter that we tried have no end (dead-letter-names-nobody): a reply after its ask's time-out, a reply to no sender, and a selection of nobody. The agent now says which, in the place of the thread's name.
 An aside on the letter's strand would have said it too, but `through` would have had to pass one more record, and a flood of dead letters would have had twice as many.
 
+## Cost
+
+A replay of 7,648 violations of one rule was profiled once before and once after three short cuts: a parting that is a send is the fork, the report's own links are read only where a wait is left out, and dead letters are found without a sort.
+Relating the matches fell from 84 of a report's 260 samples to 40 of 147, while adding the causes took 50 and 43. Before those, the whole replay took 47 and 52 core-seconds, against 43 and 43 on 0.7.0, with all other changes since.
+Following a stuck request's effects was not timed by itself.
+
 ## Two rare seeds
 
 | Seed | Cause | Fix |

@@ -26,6 +26,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -206,6 +207,14 @@ public final class ChainBuilder {
 
   public List<Link> links() {
     return List.copyOf(links);
+  }
+
+  Collection<Placed> inAnyOrder() {
+    return events.values();
+  }
+
+  boolean leavesWaitsOut() {
+    return !withWaitsLeftOut.isEmpty();
   }
 
   Set<Link> causeLinks() {

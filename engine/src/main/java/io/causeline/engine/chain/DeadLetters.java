@@ -29,7 +29,7 @@ public final class DeadLetters {
 
   /** The trigger goes first, and then the latest. */
   public static void explain(Graph graph, ChainBuilder chain, long trigger) {
-    chain.inOrder().stream()
+    chain.inAnyOrder().stream()
         .filter(placed -> placed.event().kind() == Event.Kind.DEAD_LETTER)
         .sorted(
             Comparator.comparing((Placed placed) -> placed.record().id != trigger)

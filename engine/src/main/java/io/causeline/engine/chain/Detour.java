@@ -31,7 +31,7 @@ final class Detour {
     this.earlier = earlier;
     this.later = later;
     this.causal = causal;
-    hasCrossing = chain.inOrder().stream().anyMatch(it -> BuiltIns.isCrossing(it.event()));
+    hasCrossing = chain.inAnyOrder().stream().anyMatch(it -> BuiltIns.isCrossing(it.event()));
   }
 
   boolean isRefused(Placed placed) {

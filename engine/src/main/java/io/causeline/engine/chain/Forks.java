@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where the causes of one match part from the trigger's, or come after the trigger. */
@@ -29,7 +30,7 @@ final class Forks {
   private final Placed match;
 
   /** The links between the match's causes, in the report or where those are taken alone. */
-  private final Set<Link> ownLinks = new HashSet<>();
+  private Set<Link> ownLinks;
 
   /** The match, and its causes that the report shows. */
   private final List<Placed> latestFirst;
@@ -45,14 +46,15 @@ final class Forks {
     this.graph = graph;
     this.chain = chain;
     this.match = match;
-    ownLinks.addAll(own.links());
-    ownLinks.addAll(chain.causeLinks());
+    Stream<String> causes = own.inAnyOrder().stream().map(Placed::id);
+    ownLinks = own.causeLinks();
+    if (own.leavesWaitsOut()) {
+      ownLinks = new HashSet<>(ownLinks);
+      ownLinks.addAll(chain.causeLinks());
+      causes = leadingTo(match.id(), ownLinks).stream();
+    }
     latestFirst =
-        leadingTo(match.id(), ownLinks).stream()
-            .filter(chain::holds)
-            .map(chain::placed)
-            .sorted(Placed.BY_TIME.reversed())
-            .toList();
+        causes.filter(chain::holds).map(chain::placed).sorted(Placed.BY_TIME.reversed()).toList();
   }
 
   /**
@@ -96,6 +98,9 @@ final class Forks {
    * else its last one before that way.
    */
   @Nullable Event ownSendFrom(Placed parting) {
+    if (BuiltIns.isOwnSend(parting.event())) {
+      return parting.event();
+    }
     List<Link> links = chain.links();
     Set<String> onWay = Link.reached(links, List.of(parting.id()), Link::from, Link::to);
     onWay.retainAll(leadingTo(match.id(), links));

@@ -77,6 +77,9 @@ public final class Matches {
 
   /** The report may show a wait that the trigger's causes, taken alone, leave out. */
   private List<Placed> causesOfTrigger() {
+    if (!triggersCauses.leavesWaitsOut()) {
+      return triggersCauses.inOrder();
+    }
     return Stream.concat(triggersCauses.inOrder().stream(), causesBy(any -> true).stream())
         .map(Placed::id)
         .distinct()
