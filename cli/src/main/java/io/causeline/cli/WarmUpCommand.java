@@ -12,8 +12,8 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
 /**
- * Runs a monitor through its start, a load and a takeover, and has its JVM save what it loaded.
- * From JDK 25 on that includes what the compiler has learnt. See journal/decisions/warm-starts.md.
+ * Runs a monitor through its start, a load and a takeover, and has its JVM save the classes that it
+ * loaded. JDK 25's AOT cache lost to that. See journal/decisions/warm-starts.md.
  */
 @Command(
     name = "warm-up",
@@ -26,7 +26,6 @@ final class WarmUpCommand implements Callable<Integer> {
   private static final int MONITORS = 3;
   private static final int HEAP_MIB = 512;
   private static final long TAKEOVER_AFTER_MILLIS = 15_000;
-  private static final boolean HAS_AOT = Runtime.version().feature() >= 25;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -39,7 +38,7 @@ final class WarmUpCommand implements Callable<Integer> {
         new LocalCluster.Layout(LocalCluster.FORMAT, MONITORS, port, HEAP_MIB, true, List.of());
     LocalCluster cluster = ScratchCluster.create("warm-up", layout, () -> {});
     Path made = cluster.dir().resolve(CACHE_FILE);
-    train(cluster, (HAS_AOT ? "-XX:AOTCacheOutput=" : "-XX:ArchiveClassesAtExit=") + made);
+    train(cluster, "-XX:ArchiveClassesAtExit=" + made);
     if (!Files.exists(made)) {
       throw Refusal.unavailable("the JVM made no cache: " + cluster.monitor(0).lastWords());
     }
@@ -48,7 +47,7 @@ final class WarmUpCommand implements Callable<Integer> {
     Path options =
         Files.writeString(
             Home.file(OPTIONS_FILE),
-            "\"%s%s\"%n".formatted(HAS_AOT ? "-XX:AOTCache=" : "-XX:SharedArchiveFile=", cache));
+            "\"-XX:SharedArchiveFile=%s\"%n".formatted(cache));
     for (Path file : List.of(cache, options)) {
       Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     }

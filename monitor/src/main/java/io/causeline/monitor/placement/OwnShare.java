@@ -38,6 +38,12 @@ public final class OwnShare {
 
   private static final int RAISED_PERCENT = 60;
 
+  /**
+   * After a start or a takeover, monitors restore, link again and compile, each at its own moments.
+   * For so long, only one beside idle others counts as slow.
+   */
+  private static final long REGROUPING_MICROS = 3 * Timing.PROMISE;
+
   /** How far back readings count, for a share that is lowered and for one that is raised. */
   private static final long LOWERED_OVER_MICROS = Timing.RETRY;
 
@@ -64,6 +70,8 @@ public final class OwnShare {
   private long loweredAt = NEVER;
   private long raisedAt = NEVER;
   private int vainTries;
+  private int otherWorkers = -1;
+  private long regroupedAt;
 
   public Share get() {
     return share;
@@ -71,7 +79,7 @@ public final class OwnShare {
 
   /** Call it while this monitor is no worker. */
   public void standBy(List<MonitorState> workers, boolean isIdle, long now) {
-    boolean areBusy = !isIdle && !workers.isEmpty() && medianPercent(workers) > LIGHT_PERCENT;
+    boolean areBusy = !isIdle && !workers.isEmpty() && median(sorted(workers, it -> it.load().percent())) > LIGHT_PERCENT;
     share = Share.of(areBusy ? JOINING_PARTS : Share.PARTS);
     raisedAt = now;
     forgetReadings();
@@ -87,36 +95,43 @@ public final class OwnShare {
    */
   public void follow(
       Load own, List<MonitorState> workers, boolean isLate, long nextSlice, long now) {
+    regroupedAt = workers.size() == otherWorkers ? regroupedAt : now;
+    otherWorkers = workers.size();
     if (now - loweredAt < Load.WINDOW_MICROS) {
       return;
     }
-    int others = medianPercent(workers);
+    int[] loads = sorted(workers, it -> it.load().percent());
+    boolean areIdle = loads[(loads.length - 1) / 2] <= LIGHT_PERCENT;
+    int others = areIdle ? loads[(loads.length - 1) / 2] : median(loads);
     // Those that have less work are not faster for being less busy.
-    int compared = Math.max(others, median(workers, it -> percentWith(share.parts(), it)));
+    int compared =
+        areIdle ? others : Math.max(others, median(sorted(workers, it -> percentWith(share.parts(), it))));
+    boolean counts = areIdle || now - regroupedAt >= REGROUPING_MICROS;
     long passed =
         readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
     long excess = passed * (own.percent() - compared - NOISE_PERCENT) / 100;
-    excessMicros = Math.max(0, Math.min(EXCESS_MICROS_MAX, excessMicros + excess));
+    excessMicros = counts ? Math.max(0, Math.min(EXCESS_MICROS_MAX, excessMicros + excess)) : 0;
     readings.add(new Reading(now, own, others));
     readings.removeIf(it -> now - it.at > RAISED_OVER_MICROS);
     if (excessMicros == EXCESS_MICROS_MAX && isLate) {
-      // Beside idle monitors, taking too little costs nothing.
-      long since = others <= LIGHT_PERCENT ? now : now - LOWERED_OVER_MICROS;
-      lower(since, nextSlice, now);
+      lower(areIdle, nextSlice, now);
     } else if (share.parts() < Share.PARTS && now - Math.max(loweredAt, raisedAt) >= kept(isLate)) {
       raise(nextSlice, now);
     }
   }
 
-  private void lower(long since, long nextSlice, long now) {
+  /** Beside idle monitors, taking too little costs nothing. Beside others it halves at most. */
+  private void lower(boolean othersAreIdle, long nextSlice, long now) {
+    int parts = share.parts();
+    long since = othersAreIdle ? now : now - LOWERED_OVER_MICROS;
     int need = mean(since, it -> it.own.need());
-    if (need >= Load.SATURATED_PERCENT && share.parts() > 0) {
+    if (need >= Load.SATURATED_PERCENT && parts > 0) {
       vainTries = now - raisedAt > TRIED_MICROS ? 0 : vainTries + (raisedAt > loweredAt ? 1 : 0);
       loweredAt = now;
-      int carried = share.parts() * LOWERED_PERCENT / need;
+      int carried = parts * LOWERED_PERCENT / need;
       int others = mean(since, it -> it.othersPercent) + NOISE_PERCENT;
-      int even = share.parts() * others / mean(since, it -> it.own.percent());
-      change(Math.min(carried, even), nextSlice);
+      int even = parts * others / mean(since, it -> it.own.percent());
+      change(Math.max(othersAreIdle ? 0 : parts / 2, Math.min(carried, even)), nextSlice);
     }
   }
 
@@ -162,14 +177,14 @@ public final class OwnShare {
     return other.load().percent() * parts / other.share().parts();
   }
 
-  private static int medianPercent(List<MonitorState> workers) {
-    return median(workers, it -> it.load().percent());
+  private static int median(int[] sorted) {
+    return sorted[sorted.length / 2];
   }
 
   /** Of those that have any share. With none, nobody has room. */
-  private static int median(List<MonitorState> workers, ToIntFunction<MonitorState> percent) {
+  private static int[] sorted(List<MonitorState> workers, ToIntFunction<MonitorState> percent) {
     int[] all =
         workers.stream().filter(it -> it.share().parts() > 0).mapToInt(percent).sorted().toArray();
-    return all.length == 0 ? 100 : all[(all.length - 1) / 2];
+    return all.length == 0 ? new int[] {100} : all;
   }
 }

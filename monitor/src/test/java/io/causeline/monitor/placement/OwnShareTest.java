@@ -9,6 +9,7 @@ import io.causeline.monitor.peer.Share;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class OwnShareTest {
@@ -18,6 +19,24 @@ class OwnShareTest {
   private List<MonitorState> others = others(50);
   private boolean isLate = true;
   private long now;
+
+  @BeforeEach
+  void settle() {
+    after(31, 1, 50);
+  }
+
+  @Test
+  void afterATakeoverItIsSlowOnlyBesideIdleMonitors() {
+    others = others.subList(0, 2);
+    assertThat(after(29, 3, 70)).isEqualTo(Share.PARTS);
+    others = others(5).subList(0, 3);
+    assertThat(after(2, 3, 70)).isLessThan(Share.PARTS / 2);
+  }
+
+  @Test
+  void besideBusyMonitorsAStandstillOnlyHalvesIt() {
+    assertThat(after(3, 100, 70)).isEqualTo(Share.PARTS / 2);
+  }
 
   @Test
   void atHalfSpeedItTakesHalfAndStaysThere() {
@@ -59,6 +78,7 @@ class OwnShareTest {
 
   @Test
   void aHopelessMonitorTriesMoreAndMoreRarely() {
+    others = others(10);
     assertThat(after(3, 100, 70)).isZero();
     List<Long> tries = new ArrayList<>();
     for (int tick = 0; tick < 6_000; tick++) {

@@ -38,7 +38,7 @@ class SlowMonitorsTest {
           return true;
         });
     world.monitors.forEach(it -> it.microsPerLinkedMessage = USUAL_COST);
-    pass(15 * SECOND);
+    pass(35 * SECOND);
     List<SimMonitor> slow = world.monitors.subList(first, first + 2);
     slow.forEach(it -> it.microsPerLinkedMessage = 2 * USUAL_COST);
     pass(60 * SECOND);
