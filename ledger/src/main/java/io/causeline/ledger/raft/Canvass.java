@@ -46,9 +46,13 @@ public final class Canvass {
 
   /** Opens the connections that an election and its winner will need. Call it often while led. */
   void keepOpen() {
-    if (System.nanoTime() - openedAtNanos < KEPT_OPEN_NANOS) {
-      return;
+    if (System.nanoTime() - openedAtNanos >= KEPT_OPEN_NANOS) {
+      open();
     }
+  }
+
+  /** Tries those connections now, and gives up each that fails. */
+  void open() {
     openedAtNanos = System.nanoTime();
     List<Voter> others = otherFollowers(instance.leader());
     connected.retainAll(others);

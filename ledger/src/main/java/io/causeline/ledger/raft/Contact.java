@@ -24,6 +24,7 @@ public final class Contact {
   private List<Voter> answering = List.of();
   private long complaintDueNanos = System.nanoTime();
   private int complaints;
+  private boolean wasLed;
   private final Map<Voter, CompletableFuture<ReplicaStatus>> silent = new HashMap<>();
 
   public Contact(RaftInstance instance, PeerCalls peers) {
@@ -40,12 +41,18 @@ public final class Contact {
   public void onLed() {
     canvass.keepOpen();
     answering = canvass.connected();
+    wasLed = true;
     complaints = 0;
   }
 
   /** An election needs each voter that has begun to answer. Connections that work are kept. */
   public void onLeaderless(List<ReplicaStatus> answers) {
     complaints = 0;
+    if (wasLed) {
+      // They may have been refused since, as when a certificate's authority is taken out.
+      canvass.open();
+      wasLed = false;
+    }
     List<Voter> before = answering;
     answering = answers.stream().map(ReplicaStatus::self).toList();
     answering.stream().filter(one -> !before.contains(one)).forEach(instance::reconnect);

@@ -39,7 +39,7 @@ final class RaftSettings {
     Rpc.setFirstElectionTimeoutMax(p, millis(900));
     Rpc.setSlownessTimeout(p, millis(2000));
     // Each try of a dead follower makes a new channel, just when the others have no time to spare.
-    Log.Appender.setRetryPolicy(p, "20ms,2, 200ms,4, 700ms," + Integer.MAX_VALUE);
+    Log.Appender.setRetryPolicy(p, "20ms,10, 200ms,10, 700ms," + Integer.MAX_VALUE);
     // By default a leader that lost its majority sits out the next 10 s of elections, a pause of
     // a minute closes the server, and no change may add as many voters as it keeps.
     // The first is also the pause of its JVM after which a leader resigns. By then the others have
