@@ -32,6 +32,10 @@ final class CheckpointSchedule {
     }
   }
 
+  void bringForward(int partition, long time) {
+    dueAt[partition] = Math.min(dueAt[partition], time);
+  }
+
   void setDue(int partition, long time) {
     dueAt[partition] = time;
   }

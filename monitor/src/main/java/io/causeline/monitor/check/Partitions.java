@@ -10,6 +10,7 @@ import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Pages;
+import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,9 @@ final class Partitions {
 
   /** Changes smaller than this in all are not worth a new chain, whose file must be synced. */
   private static final long CHANGE_BYTES_MIN = 64 << 10;
+
+  /** After a wait, checking leaps ahead of the checkpoints, and a takeover would replay it all. */
+  private static final long OUTRUN_MICROS = Timing.PROMISE * 6 / 10;
 
   private final Keeper keeper;
   private final StoredSuspects suspects;
@@ -43,6 +47,10 @@ final class Partitions {
     @Nullable CompletableFuture<List<Pages>> restored;
     StoredSuspects.@Nullable Reading suspects;
     boolean needsWhole;
+
+    /** How far its last checkpoint here reaches; 0 if it has had none since it was adopted. */
+    long savedThrough;
+
     long wholeBytes;
     long changeBytes;
 
@@ -106,6 +114,12 @@ final class Partitions {
   /** Takes the checkpoints that are due. */
   void checkpoint(KeyOwner engine, long now, boolean idle, int loadPercent) {
     expectedBytes = 0;
+    long frontier = engine.frontier();
+    if (!idle && now - frontier < Timing.GIVING_WAY) {
+      all.stream()
+          .filter(it -> it.savedThrough != 0 && frontier - it.savedThrough > OUTRUN_MICROS)
+          .forEach(it -> schedule.bringForward(it.number, now));
+    }
     List<Integer> due =
         schedule.takeDue(
             now,
@@ -183,6 +197,7 @@ final class Partitions {
       engine.awaitSuspects(partition.number, situation.now());
       keeper.adopted(partition.number);
       partition.needsWhole = true;
+      partition.savedThrough = 0;
       partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length();
       // While the restored chain still serves, catching up comes before a new one.
       schedule.setDue(
@@ -203,6 +218,7 @@ final class Partitions {
     Partition partition = all.get(checkpoint.partition());
     int bytes = checkpoint.pages().length();
     partition.needsWhole = false;
+    partition.savedThrough = Slices.firstMicro(checkpoint.nextSlice());
     partition.wholeBytes = checkpoint.whole() ? bytes : partition.wholeBytes;
     partition.changeBytes = checkpoint.whole() ? 0 : partition.changeBytes + bytes;
     partition.unwritten.add(new Unwritten(checkpoint, findingsQueue.writeOfAllSoFar()));
