@@ -50,7 +50,7 @@ public final class OwnShare {
   private static final long RAISED_OVER_MICROS = 6 * Timing.RETRY;
 
   /** A share is kept this long before it is raised. After a few vain tries that doubles. */
-  private static final long KEPT_MICROS = 3 * Timing.RETRY;
+  private static final long KEPT_MICROS = 2 * Timing.RETRY;
 
   private static final int QUICK_TRIES = 3;
   private static final int DOUBLINGS_MAX = 8;
@@ -146,7 +146,8 @@ public final class OwnShare {
     int carried = parts * RAISED_PERCENT / mean(NEVER, it -> it.own.need());
     int even = parts * mean(NEVER, it -> it.othersPercent) / percent;
     // With no share there is nothing to measure, so it has to try.
-    int tried = parts == 0 && percent < RAISED_PERCENT ? JOINING_PARTS : 0;
+    boolean hasRoom = readings.getLast().own.percent() < RAISED_PERCENT;
+    int tried = parts == 0 && hasRoom ? JOINING_PARTS : 0;
     int fitting = Math.min(Share.PARTS, Math.max(tried, Math.max(carried, even)));
     if (fitting > parts) {
       vainTries = now - loweredAt > TRIED_MICROS && parts > 0 ? 0 : vainTries;
