@@ -27,6 +27,9 @@ Each monitor sets its own share, in twelfths, and says it in its heartbeats. Eve
 | Compare costs: the time for a record linked, and for a second of a partition judged | It passed the simulation. On real processes, after two deaths, the three survivors held 46, 4 and 4 partitions, then 0, 7 and 10, with 32 changes in 40 s. A restore or a relinked slice is time with no counted work, so each move made the next monitor look slow |
 | Lower it only after 1.5 s at over 90%, beside others under 65% | Nothing moved in an overload, which is right. But a monitor at half speed also waits for the others now and then, so it took 13 s and 28 s to be found, and the gap opened |
 
+The fourth, which adds up evidence, passed `half-speed` at a load that the monitors could carry. But after two deaths it still moved shares [in all six runs](what-the-surges-measured.md#two-killed).
+Of three monitors, the lower median of the other two is the idler one, and a frontier that stands still makes the need look endless. So now it goes by the upper median, halves a share at most, and waits 30 s after the workers have changed. None of that holds beside idle monitors.
+
 I had thought of a move as cheap. In one profile, restoring the 24 partitions of two dead monitors cost as much as judging them for several seconds. So the rule that mattered is that nothing moves unless the others have room.
 
 ## A race that it uncovered

@@ -1,0 +1,54 @@
+# What the surges measured
+
+The scripts of `bench/surge`, four side by side on a quiet machine of 32 cores, at about 5ca7e9b88. That has the queue, [quick elections](quick-elections.md), and the [shares](shares-by-speed.md) before their last change.
+**All targets were missed.** Apart from [the restart](warm-starts.md), every violation got its report, and no answer was false, missed or late.
+
+## Capacity
+
+`capacity` gave 1.41 and 1.38 million messages a second for 0.7.0, and the loads are shares of 1.395 million. For this commit it gave no figure, twice: `checkedThrough` was 5 s old at about 1.0 million, before the measuring began.
+In a backlog it linked 1.0 to 1.1 million and judged about 0.85 million. **So this commit carries about a quarter less than 0.7.0 in this set-up.** The cause was not looked for, and all the figures below suffer from it:
+"half of the capacity" is more than three monitors can check, and "0.7" is about all that five can.
+
+## Results
+
+Percent of the violations that were reported within 10 s, for seeds 11, 12 and 13. Those of 0.7.0 are from an earlier day, and are sized by that day's capacity.
+
+| Script | 0.7.0 | Now | Target |
+|---|---|---|---|
+| `two-killed` | About 40 | 7.7, 26.1, 22.0 | 99 |
+| `two-killed`, steady | 18 | 15.8, 21.5, 24.9 | 99 |
+| `half-speed` | 33 | 24.3, 3.1, 19.6 | 99 |
+| `goodput` | 24, 44 | 22.4, 16.3, 27.8 | 50 |
+| `goodput`: the last report, in seconds after the burst | | 45.8, 44.8, 37.5 | 40 |
+
+## Two killed
+
+The three survivors linked 0.2 to 0.5 million messages a second, where three fifths of even this commit's capacity are 0.6 million. In all six runs their shares changed seven times or more, down to 0, and each change restored partitions again.
+[That was mended afterwards](shares-by-speed.md#three-controllers-that-failed), so these figures are of a design that is gone.
+
+With hot standbys (`experiments/hot-standbys`), the steady run of seed 11 had 28.0% against 15.8%. Its lag stayed under 8 s for about 6 s longer, and then grew as fast. Before the kill, judging took 14% of the cores in place of 12%, and the rest 12% in place of 7%, with nothing to spare.
+They were not kept: they cost capacity at all times, and capacity is what is short.
+
+Three smaller changes were not measured by themselves:
+
+| Change | Why |
+|---|---|
+| Partitions that are behind go first, unless they are past the 10 s anyway | The issue proposed the opposite, the present before replays. But that delays the latest report, and the target is about the latest |
+| No clause begins to give way in the 30 s after a failure | `paid-release` gave way a second after a kill, when all its searches waited for indexes. That costs a late pass |
+| A checkpoint is taken at once when checking has leapt 6 s ahead of the last | After a wait for a node, a takeover would have replayed 13 s. Four seeds of the simulation ended in that state (170200000005, -165, -221 and -309) |
+
+## At loads that the monitors can carry
+
+On a crowded machine, one run each.
+
+| Run | Result |
+|---|---|
+| `half-speed` at 420,000 messages a second, with 55% of a core | Every report came within 8.6 s. The slow two ended with 6 or 7 partitions each. It counted 98.5%, for [a fault of the tape](../bugs/tests/tapes-began-with-unknown-classes.md) |
+| Two of five killed at 300,000, with whole cores | No gap, and no report after 4.9 s |
+| `lab/finds/overload/full-log.py` | A burst outlasted logs of 32 MB. They kept their size, skipped time had its gaps, checking caught up, and no answer was false, missed or late. 291 of 332 violations had reports |
+
+## What to do next
+
+1. Find the lost quarter of capacity. Bisect with `capacity` and a lower `TOP`.
+2. Half of a throttled monitor's time is neither linking nor judging: sockets, the ledger, disks and compilers. That part does not shrink when two die.
+3. After a takeover, searches make the dead monitors' indexes again, for as far back as the rules reach.
