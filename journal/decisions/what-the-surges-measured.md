@@ -6,8 +6,8 @@ The scripts of `bench/surge`, four side by side on a quiet machine of 32 cores, 
 ## Capacity
 
 `capacity` gave 1.41 and 1.38 million messages a second for 0.7.0, and the loads are shares of 1.395 million. For this commit it gave no figure, twice: `checkedThrough` was 5 s old at about 1.0 million, before the measuring began.
-In a backlog it linked 1.0 to 1.1 million and judged about 0.85 million. **So this commit carries about a quarter less than 0.7.0 in this set-up.** The cause was not looked for, and all the figures below suffer from it:
-"half of the capacity" is more than three monitors can check, and "0.7" is about all that five can.
+In `goodput`'s backlog it first linked 1.3 to 1.7 million, then 0.8 to 1.1, and judged about 0.85 million. `capacity` takes the best 8 s of linking, which is more than can be judged for long.
+So it is not known how much of the difference is this commit's own: 0.7.0 was not run in a backlog that day. Either way, "half of the capacity" is more than three of these monitors can check, and "0.7" is about all that five can.
 
 ## Results
 
@@ -23,7 +23,7 @@ Percent of the violations that were reported within 10 s, for seeds 11, 12 and 1
 
 ## Two killed
 
-The three survivors linked 0.2 to 0.5 million messages a second, where three fifths of even this commit's capacity are 0.6 million. In all six runs their shares changed seven times or more, down to 0, and each change restored partitions again.
+The three survivors linked 0.2 to 0.5 million messages a second, where three fifths of what five judge in a backlog are 0.5 million. In all six runs their shares changed seven times or more, down to 0, and each change restored partitions again.
 [That was mended afterwards](shares-by-speed.md#three-controllers-that-failed), so these figures are of a design that is gone.
 
 With hot standbys (`experiments/hot-standbys`), the steady run of seed 11 had 28.0% against 15.8%. Its lag stayed under 8 s for about 6 s longer, and then grew as fast. Before the kill, judging took 14% of the cores in place of 12%, and the rest 12% in place of 7%, with nothing to spare.
@@ -49,6 +49,6 @@ On a crowded machine, one run each.
 
 ## What to do next
 
-1. Find the lost quarter of capacity. Bisect with `capacity` and a lower `TOP`.
+1. Find out why `capacity` ends early on this commit. Bisect with a lower `TOP`.
 2. Half of a throttled monitor's time is neither linking nor judging: sockets, the ledger, disks and compilers. That part does not shrink when two die.
 3. After a takeover, searches make the dead monitors' indexes again, for as far back as the rules reach.
