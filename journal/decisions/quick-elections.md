@@ -18,6 +18,7 @@ I expected a takeover's time to go into restoring and replaying. But with the le
 | A peer whose port refuses a connection is down at once, and gets no patience | Its machine has said that the process is gone. A silence still takes 1.2 s |
 | Every 10 s each follower asks the others how they stand, through the connection that a vote would take | The connections are open, and the code has run. Those that answered are tried again when an election drags on, and closed only if that fails |
 | When its monitor misses the leader, a voter asks again. If a majority has had no call for 0.6 s, the one with the longest log, and of equals the last by name, stands at once | All get the same answers, so no vote is split. It uses Ratis's own call for handing on the lead, so safety is Raft's |
+| For 2 s, a new leader keeps the workers that it hears | In four of eight quick elections it took out a sound follower, whose last heartbeat still said that it had no ledger |
 | A refused peer is tried once a second, and a dead follower every 0.7 s after the first 2 s | Trying ten and five times a second took about 6% of the three survivors' time, mostly for making TLS engines and channels |
 
 | Rejected | Why |

@@ -30,6 +30,8 @@ Each monitor sets its own share, in twelfths, and says it in its heartbeats. Eve
 The fourth, which adds up evidence, passed `half-speed` at a load that the monitors could carry. But after two deaths it still moved shares [in all six runs](what-the-surges-measured.md#two-killed).
 Of three monitors, the lower median of the other two is the idler one, and a frontier that stands still makes the need look endless. So now it goes by the upper median, halves a share at most, and waits 30 s after the workers have changed. None of that holds beside idle monitors.
 
+Shares could also collapse for good. When two very slow monitors recovered just as two others died, the three survivors wandered between 0 and 8 parts, and each that was left with the most got nearly all the work. Now all go back to full shares when none has one.
+
 I had thought of a move as cheap. In one profile, restoring the 24 partitions of two dead monitors cost as much as judging them for several seconds. So the rule that mattered is that nothing moves unless the others have room.
 
 ## A race that it uncovered

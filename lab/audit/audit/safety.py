@@ -102,7 +102,7 @@ def one_feed(history: History) -> Iterator[str]:
         for position, version in call["changes"]:
             # The overdue gap may come out of turn, with the position that the reader gave.
             if (
-                position == last
+                position == call.get("after", last)
                 and history.versions[version].get("gap", {}).get("cause") == "behind"
             ):
                 continue

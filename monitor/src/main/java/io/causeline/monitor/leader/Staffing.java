@@ -42,7 +42,10 @@ public final class Staffing {
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
 
-  private long noneFitAt = Long.MIN_VALUE / 2;
+  private @Nullable String leader;
+
+  /** When no monitor was last fit, or the leader changed. */
+  private long disruptedAt = Long.MIN_VALUE / 2;
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
   /**
@@ -64,6 +67,7 @@ public final class Staffing {
   public void tick(
       Ledger ledger, Map<String, MonitorState> live, boolean leads, Signs signs, long now) {
     View view = ledger.view();
+    noteLeader(view.health().leader(), now);
     List<String> workers = choose(view.workers(), live, signs, now);
     if (leads && !workers.isEmpty() && !workers.equals(view.workers()) && write.isDone()) {
       write = ledger.assign(workers);
@@ -73,6 +77,12 @@ public final class Staffing {
         }
       }
     }
+  }
+
+  /** Just after an election, sound monitors' heartbeats still say that they have no ledger. */
+  void noteLeader(@Nullable String name, long now) {
+    disruptedAt = Objects.equals(name, leader) ? disruptedAt : now;
+    leader = name;
   }
 
   private static String whyOut(@Nullable MonitorState standing) {
@@ -98,7 +108,7 @@ public final class Staffing {
 
     List<String> chosen = new ArrayList<>(fit.keySet());
     chosen.removeIf(name -> !workers.contains(name) && !signs.isIdle && !isCalm(name, now));
-    boolean regrouping = now - noneFitAt < REGROUPING_MICROS;
+    boolean regrouping = now - disruptedAt < REGROUPING_MICROS;
     // With most of the workers gone, waiting would cost more, unless the rest are under way.
     boolean underWay =
         chosen.stream().map(fit::get).filter(it -> it != null && it.judging().held() != 0).count()
@@ -128,7 +138,7 @@ public final class Staffing {
   }
 
   private void noteFitness(List<String> workers, Set<String> fit, long now) {
-    noneFitAt = fit.isEmpty() ? now : noneFitAt;
+    disruptedAt = fit.isEmpty() ? now : disruptedAt;
     unfitSince
         .keySet()
         .removeIf(name -> fit.isEmpty() || fit.contains(name) || !workers.contains(name));

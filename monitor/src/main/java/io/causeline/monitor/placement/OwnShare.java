@@ -97,6 +97,13 @@ public final class OwnShare {
       Load own, List<MonitorState> workers, boolean isLate, long nextSlice, long now) {
     regroupedAt = workers.size() == otherWorkers ? regroupedAt : now;
     otherWorkers = workers.size();
+    if (share.parts() < Share.PARTS
+        && workers.stream().allMatch(it -> it.share().parts() < Share.PARTS)) {
+      // Shares only compare speeds. If all are lowered, it is the load that is too much.
+      vainTries = 0;
+      regroupedAt = now;
+      change(Share.PARTS, nextSlice);
+    }
     if (now - loweredAt < Load.WINDOW_MICROS) {
       return;
     }
@@ -115,7 +122,7 @@ public final class OwnShare {
     readings.removeIf(it -> now - it.at > RAISED_OVER_MICROS);
     if (excessMicros == EXCESS_MICROS_MAX && isLate) {
       lower(areIdle, nextSlice, now);
-    } else if (share.parts() < Share.PARTS && now - Math.max(loweredAt, raisedAt) >= kept(isLate)) {
+    } else if (share.parts() < Share.PARTS && now - Math.max(loweredAt, raisedAt) >= kept(isLate, others)) {
       raise(nextSlice, now);
     }
   }
@@ -135,8 +142,10 @@ public final class OwnShare {
     }
   }
 
-  private long kept(boolean isLate) {
-    int doublings = Math.max(0, Math.min(DOUBLINGS_MAX, vainTries - QUICK_TRIES + 1));
+  /** Beside saturated monitors even a slow one helps, however often it has tried. */
+  private long kept(boolean isLate, int othersPercent) {
+    int tries = othersPercent >= Load.SATURATED_PERCENT ? 0 : vainTries;
+    int doublings = Math.max(0, Math.min(DOUBLINGS_MAX, tries - QUICK_TRIES + 1));
     return Math.max(KEPT_MICROS << doublings, isLate ? RAISED_OVER_MICROS : 0);
   }
 

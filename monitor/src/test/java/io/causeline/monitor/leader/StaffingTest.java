@@ -96,6 +96,15 @@ class StaffingTest {
   }
 
   @Test
+  void aNewLeaderTakesOutOnlyTheDeadAndWaitsForThoseThatHaveYetToFindIt() {
+    staffing.noteLeader("a", now);
+    live.remove("e");
+    live.put("b", MonitorState.STARTING);
+    assertThat(after(1)).containsExactly("a", "b", "c", "d");
+    assertThat(after(2)).containsExactly("a", "c", "d");
+  }
+
+  @Test
   void aSlowMonitorStays() {
     stands("b", 100);
     assertThat(after(60)).isEqualTo(ALL);

@@ -94,6 +94,14 @@ class OwnShareTest {
   }
 
   @Test
+  void ifAllSharesAreLoweredItsOwnIsFullAgainAtOnce() {
+    assertThat(after(3, 2, 70)).isLessThan(Share.PARTS);
+    others = Collections.nCopies(4, standing(50, Share.of(4)));
+    tick(2, 70);
+    assertThat(share.get().parts()).isEqualTo(Share.PARTS);
+  }
+
+  @Test
   void theLastOneWithAShareKeepsIt() {
     others = Collections.nCopies(4, standing(0, Share.of(0)));
     assertThat(after(10, 100, 70)).isEqualTo(Share.PARTS);
