@@ -107,12 +107,10 @@ public final class OwnShare {
     if (now - loweredAt < Load.WINDOW_MICROS) {
       return;
     }
-    int[] loads = sorted(workers, it -> it.load().percent());
-    boolean areIdle = loads[(loads.length - 1) / 2] <= LIGHT_PERCENT;
-    int others = areIdle ? loads[(loads.length - 1) / 2] : median(loads);
-    // Those that have less work are not faster for being less busy.
-    int compared =
-        areIdle ? others : Math.max(others, median(sorted(workers, it -> percentWith(share.parts(), it))));
+    int others = median(sorted(workers, it -> it.load().percent()));
+    int[] alike = sorted(workers, it -> percentWith(share.parts(), it));
+    boolean areIdle = alike[(alike.length - 1) / 2] <= LIGHT_PERCENT;
+    int compared = areIdle ? alike[(alike.length - 1) / 2] : median(alike);
     boolean counts = areIdle || now - regroupedAt >= REGROUPING_MICROS;
     long passed =
         readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
@@ -183,8 +181,9 @@ public final class OwnShare {
             1, readings.stream().filter(it -> it.at >= since).mapToInt(figure).average().orElse(0));
   }
 
+  /** One that has less work is not faster for being less busy. */
   private static int percentWith(int parts, MonitorState other) {
-    return other.load().percent() * parts / other.share().parts();
+    return other.load().percent() * Math.max(parts, other.share().parts()) / other.share().parts();
   }
 
   private static int median(int[] sorted) {
