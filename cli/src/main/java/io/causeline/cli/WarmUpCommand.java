@@ -46,8 +46,7 @@ final class WarmUpCommand implements Callable<Integer> {
     Path cache = Files.move(made, Home.file(CACHE_FILE), StandardCopyOption.REPLACE_EXISTING);
     Path options =
         Files.writeString(
-            Home.file(OPTIONS_FILE),
-            "\"-XX:SharedArchiveFile=%s\"%n".formatted(cache));
+            Home.file(OPTIONS_FILE), "\"-XX:SharedArchiveFile=%s\"%n".formatted(cache));
     for (Path file : List.of(cache, options)) {
       Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     }

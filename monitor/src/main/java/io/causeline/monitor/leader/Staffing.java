@@ -46,6 +46,7 @@ public final class Staffing {
 
   /** When no monitor was last fit, or the leader changed. */
   private long disruptedAt = Long.MIN_VALUE / 2;
+
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
   /**

@@ -79,7 +79,10 @@ public final class OwnShare {
 
   /** Call it while this monitor is no worker. */
   public void standBy(List<MonitorState> workers, boolean isIdle, long now) {
-    boolean areBusy = !isIdle && !workers.isEmpty() && median(sorted(workers, it -> it.load().percent())) > LIGHT_PERCENT;
+    boolean areBusy =
+        !isIdle
+            && !workers.isEmpty()
+            && median(sorted(workers, it -> it.load().percent())) > LIGHT_PERCENT;
     share = Share.of(areBusy ? JOINING_PARTS : Share.PARTS);
     raisedAt = now;
     forgetReadings();
@@ -120,7 +123,8 @@ public final class OwnShare {
     readings.removeIf(it -> now - it.at > RAISED_OVER_MICROS);
     if (excessMicros == EXCESS_MICROS_MAX && isLate) {
       lower(areIdle, nextSlice, now);
-    } else if (share.parts() < Share.PARTS && now - Math.max(loweredAt, raisedAt) >= kept(isLate, others)) {
+    } else if (share.parts() < Share.PARTS
+        && now - Math.max(loweredAt, raisedAt) >= kept(isLate, others)) {
       raise(nextSlice, now);
     }
   }
