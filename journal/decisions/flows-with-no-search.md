@@ -30,7 +30,11 @@ News needs no new format. Its two columns lie where a batch had its padding, and
 | A slice lacks a piece, or was linked under other rules | A pass forgets its tallies there. They are its own, so a late pass never reads those of the first |
 | A recovery continues an actor of another name | It counts as many steps |
 
-The property test works news out again from the links, and fails if the recorder's is older.
+The property test works news out from the links by itself, so it tests the engine's use of it. `SlowFlowsTest` tests the recorder's.
+In one recording of real JVMs, the news of all 19,774 steps agreed with their links.
+
+Of eleven mutants, the property test catches six, with `LONG_MAILBOXES`. Only unit tests catch four more.
+No test catches the last, which takes a thread's past before an old result for a cause. In the case that was tried, the search agrees with it, so that guard may be needless.
 
 ## What each gains
 
@@ -46,6 +50,9 @@ The property test works news out again from the links, and fails if the recorder
 | News in outlines, and idle actors | | | 4.2 |
 
 At 500 ms, deadlines really break, and most of what is left fetches chains. Under `teams.rules` at 200 ms, lasting paths took 34.9 to 2.4.
+
+A tape of three real JVMs with a median hop of 106 ms, copied four times, went from 84.5 to 1.4, with the same reports. `bench/run reference --tape FOLDER` judges such a tape.
+Merged tapes show 24 to 40 gaps with the old engine and the new alike, which nobody has explained.
 
 ## Entrances
 
@@ -63,3 +70,9 @@ Printing the cells that missed showed walks that ended at a record of the JVM's 
 
 - A window that the tallies showed open was first looked at again every 200 ms. For 40,000 idle actors that was 32 visits each and then a question after all, and rows grew late. `LateWithLittleRoomTest` ran out of room.
 - An idle actor's trigger then watched it, and counted by questions from its first step on, as in a backlog that begins late. It now goes back to the tallies.
+
+## What is left
+
+- The rules of more shapes at 200 ms still ask 17 in 1,000 after 40 s, while the engine learns which messages carry their keys.
+- Chains are fetched one at a time. The `starved` load asked 1,255 in 1,000 on a tape without news, mostly for chains.
+- A join is followed along one of its two causes only.

@@ -88,6 +88,22 @@ class SlowFlowsTest {
     assertThat(busy.scene.gaps()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6})
+  void anOvertakingCountsInsideOneBatchToo(int older) throws RuleException {
+    var busy = new Backlog(CONFIRMED);
+    Sent release = busy.dock.wakes().sends(new Release(7));
+    Sent later = busy.dock.wakes().sends("later");
+    busy.scene.pass(ofMillis(300));
+    busy.work(20);
+    busy.truck.receives(busy.mailbox.remove()).receives(later);
+    IntStream.range(0, older).forEach(at -> busy.truck.receives(busy.mailbox.remove()));
+    busy.truck.receives(release).sends(new Confirm(7));
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(shipments(busy.scene.reports())).isEqualTo(older > 3 ? List.of(7L) : List.of());
+  }
+
   @ParameterizedTest(name = "confirmed after all: {0}")
   @ValueSource(booleans = {false, true})
   void allStepsCountAfterTheActorsOwnTrigger(boolean confirms) throws RuleException {
@@ -139,6 +155,25 @@ class SlowFlowsTest {
 
     assertThat(scene.counts("paid").held()).isEqualTo(1);
     assertThat(scene.engine.questions()).isZero();
+  }
+
+  @ParameterizedTest(name = "the docks get each other's: {0}")
+  @ValueSource(booleans = {false, true})
+  void walksIntoDifferentSlicesKeepTheirOwnAnswers(boolean swapped) throws RuleException {
+    Scene scene =
+        scene(
+            "rule paid { when Dock sends Release(shipment: s)"
+                + " must be preceded by Bank sends Ack(shipment: s) within 1m }");
+    Sent first = scene.east.start("Bank", 1).wakes().sends(new Ack(7));
+    scene.pass(ofMillis(400));
+    Sent second = scene.east.start("Bank", 2).wakes().sends(new Ack(8));
+    scene.pass(ofMillis(400));
+    scene.west.start("Dock", 1).receives(first).sends(new Release(swapped ? 8 : 7));
+    scene.west.start("Dock", 2).receives(second).sends(new Release(swapped ? 7 : 8));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).hasSize(swapped ? 2 : 0);
+    assertThat(scene.engine.questions() > 0).isEqualTo(swapped);
   }
 
   @Test

@@ -68,6 +68,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addCollections(seed, twists);
     Twist.addBacklog(seed, twists);
     Twist.addLateNodes(seed, twists);
+    Twist.addLongMailboxes(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }

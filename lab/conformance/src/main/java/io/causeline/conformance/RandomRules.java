@@ -68,7 +68,9 @@ final class RandomRules {
 
   private String rule(String name) {
     var text = new StringBuilder("rule " + name + " {\n");
-    if (twists.contains(Twist.ENTITY_RULES)
+    if (twists.contains(Twist.LONG_MAILBOXES)) {
+      return text + aboutSteps() + "}\n";
+    } else if (twists.contains(Twist.ENTITY_RULES)
         || (twists.contains(Twist.NEIGHBOUR_DEATH) && dice.percent(45))) {
       return text + aboutOneEntity() + "}\n";
     }
@@ -95,6 +97,19 @@ final class RandomRules {
       text.append("  ").append(clause()).append('\n');
     }
     return text.append("}\n").toString();
+  }
+
+  private String aboutSteps() {
+    return "  when %s %s %s(k: x)\n  must %sbe followed by E(x) %s %s(k: x) within %d steps or %s\n"
+        .formatted(
+            dice.pick("any", "E(x)", "Hub", "W"),
+            dice.pick("sends", "sends", "receives"),
+            dice.pick("A", "B"),
+            dice.percent(25) ? "not " : "",
+            dice.pick("sends", "receives"),
+            dice.pick("A", "B"),
+            dice.pick(1, 1, 2, 3, 5),
+            time());
   }
 
   /** A rule about one entity's own events, which a twin on a lost node could change. */

@@ -208,6 +208,8 @@ final class RandomRun {
       if (!twists.contains(Twist.UNTRUE_HISTORY) || dice.percent(70)) {
         dice.pick(withoutUnrelated()).rootSend(words.open(), keys - 1, 0, serial++);
       }
+    } else if (twists.contains(Twist.LONG_MAILBOXES) && pending.size() < 6) {
+      fillMailbox(dice.pick(openKeys));
     } else if (pending.isEmpty() || dice.percent(8)) {
       long key = dice.pick(openKeys);
       TruthLog log = dice.pick(living);
@@ -220,10 +222,20 @@ final class RandomRun {
       }
     } else {
       int next = dice.below(dice.percent(60) ? Math.min(2, pending.size()) : pending.size());
+      if (twists.contains(Twist.LONG_MAILBOXES)) {
+        next = dice.percent(85) ? 0 : pending.size() - 1;
+      }
       BooleanSupplier action = pending.remove(next);
       if (!action.getAsBoolean()) {
         pending.add(action);
       }
+    }
+  }
+
+  private void fillMailbox(long key) {
+    for (int left = dice.pick(6, 10, 16); left > 0; left--) {
+      long send = dice.pick(living).rootSend(dice.pick(words.types()), key, value(), serial++);
+      pending.add(() -> !isUsable(key) || deliver(entity(key), send, key));
     }
   }
 

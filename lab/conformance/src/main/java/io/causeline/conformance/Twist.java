@@ -135,7 +135,12 @@ enum Twist {
   /** The monitors stall, and then catch up. */
   BACKLOG(false),
   /** Each node's batches are once 2 to 8 s late. The monitors wait as long as real ones do. */
-  LATE_NODES(false);
+  LATE_NODES(false),
+  /** Entities work through old messages, which newer ones overtake, and every rule counts steps. */
+  LONG_MAILBOXES(false);
+
+  /** The trillion seeds from here on draw {@link #LONG_MAILBOXES}. */
+  static final long FIRST_MAILBOX = 9_000_000_000_000L;
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
@@ -180,7 +185,8 @@ enum Twist {
           EARLY_READS,
           CLUSTERS,
           BACKLOG,
-          LATE_NODES);
+          LATE_NODES,
+          LONG_MAILBOXES);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, STUCK_STEPS);
@@ -344,6 +350,17 @@ enum Twist {
         twists.retainAll(HARMLESS);
       }
       twists.add(LATE_NODES);
+    }
+  }
+
+  static void addLongMailboxes(long seed, Set<Twist> twists) {
+    if (seed >= FIRST_MAILBOX && seed < FIRST_MAILBOX + 1_000_000_000_000L) {
+      if (new Dice(seed, "mailboxes").percent(50)) {
+        twists.retainAll(HARMLESS);
+      }
+      // Its rules join an id with a key, so both must be hashed alike.
+      twists.removeAll(Set.of(HOT_KEY, HASH_ADDED, HASHED_IDS, WRONG_KEY));
+      twists.add(LONG_MAILBOXES);
     }
   }
 
