@@ -47,14 +47,35 @@ A slice with holes now names the roster that sealed it, and no partition takes i
 
 ## Measured
 
-One run each, on a machine that was crowded with other work.
+All on one machine that was crowded with other work, and one run each unless seeds are named.
 
-| Load | 0.7.0 | Now |
-|---|---|---|
-| `bench/surge/late-nodes`, 1,000 nodes, 200,000 messages a second: reported in time | Not run at this rate | 99.2% |
-| The same: triggers under a gap (the target is under 1%) | | 1.38% |
-| `lab/check node-killed --rate 5000 --bug-rate 0.04`: reported in time | 92.8% | 92.9% |
-| The same: suspects | 28 | 28 |
-| The same: triggers under a gap, and never checked | 5.9%, 5.9% | 10.0%, 6.3% |
+`bench/surge/late-nodes`, with 1,000 nodes on eight cores. The target is under 1% of triggers under a gap.
 
-A wait of 15 s was not measured again.
+| Messages a second | Wait | Reported in time | Triggers under a gap | Longest delay |
+|---|---|---|---|---|
+| 200,000, seeds 63, 64 and 65 | 8.4 s | 100% each | 0.0% each | 8.5, 8.9 and 9.1 s |
+| 200,000, seed 63 | 15 s | 100% | 0.0% | 8.5 s |
+| 400,000 | 8.4 s | 76% | 52% | |
+| 750,000 | 8.4 s | 0% | 98% | |
+
+In the last two the monitors were saturated, so the target is met only at the reduced rate. An earlier run at 200,000 gave 99.2% and 1.38%.
+Its tape, as that of the run at 400,000, began with 5 s of gaps for unknown classes, which probably explains the 1.38%.
+
+A machine that dies among 40 and that nobody declares gone, at 3,000 messages a second on three cores, with 283 violations:
+
+| Wait | Reports in time | Suspects | Triggers under a gap | Never checked |
+|---|---|---|---|---|
+| 8.4 s | 191 of 191 | 92 | 41.7% | 19.4% |
+| 15 s | 183 of 192 | 91 | 50.1% | 23.3% |
+
+So the longer wait no longer loses suspects, but it makes reports late and gains none. The wait stays at 8.4 s. To repeat it, change `Timing.NODE_AWAITED` and leave it out of the check of the limits' order.
+
+`lab/check node-killed --rate 5000 --bug-rate 0.04`. At this reduced rate both builds miss the script's own limits.
+
+| Build | Cores | Reported in time | Suspects | Triggers under a gap |
+|---|---|---|---|---|
+| Before the queue | 4 | 363 of 391 | 28 | 6.6% |
+| Now | 4 | 361 of 390 | 28 | 8.1% |
+| Now | 8 | 361 of 389 | 28 | 5.4% |
+
+The excess on four cores was an overdue gap while the monitors were cold. An earlier run had 10.0% against 5.9%, and was not traced.

@@ -7,7 +7,7 @@
 | unrelated-rare | A read's write was a little older than the window, and so was not looked for. Beside a loss the read passed for that of a lost write | Fixed for 7 of the 20 seeds that were tried, and for the find's first. Of the rest, two that were traced still had a read with no sure write. [The rest](unrelated-rare.md) had other causes |
 | seed-140030007698, 150010075194 | A verdict waited for a write's position, and then a silent node held the slices up for 5 s. A real leader states a gap at 8.5 s. The test had a stand-in for that beside slow steps, but not beside writes | The test was wrong. The stand-in now covers writes too, but only in a turn in which a live node is over 2 s behind. The case has not been run on real monitors |
 | 4301261 | A node fell silent in time that was put aside, so the hole was noted only from the skip's end. A late pass went that far without the node, and became the copy. Its records were then never checked late | Fixed. Such a pass does not become the copy |
-| seed-3800012128 | The same beginning. By our reading the pass then goes on and takes over, with the hole in it | Open. It would have to start again when the hole closes |
+| seed-3800012128 | The same beginning. By our reading the pass then goes on and takes over, with the hole in it | It passes now that no time is put aside, and is a find |
 | seed-3800030785 | A report grows by a later match. The stored chain has a wait before the trigger, and the chain that is made for the new match leaves that wait out, so it finds no fork | Fixed. The wait was shown because a path of the `when` passed it, and the later search found another path. The trigger now notes such waits. Marking every such match as cut short was rejected, since nearly all are whole |
 | seed-160010000820 | Of the simulation: two backlogs in a row, and the leader's gap is still open 10 s later | Open, not traced |
 | 150010025695 | The chain was true. The verifier gave a join to the wrong one of two equal reads, and then said "two ids" | The verifier was wrong, and now first excludes the events that are settled |
@@ -19,7 +19,8 @@
 | seed-196100000184 | A race's trigger has two sets of values that a loss leaves in doubt, and one is true. A pair has one id, so it gets one suspect, here with the other set | Fixed. The suspect leaves out the values in which the sets differ, and the verifier accepts that for the suspect of a race with a sequence. A second id would have changed the ids of reports |
 | seed-770450, seed-150010059722 | A violation on a node that was cut off has a gap and no suspect. In the first, the only node is removed within its first slice. In the second, the node is silent for 400 s | Open, not traced further |
 | seed-150010040817 | The same | It passes now, and the build runs it. We did not find out which change did that |
-| 3400005416, 166400005341 | A violation beside a removed node has a gap and no suspect, as in seed-770450 | Open, not traced |
+| 3400005416, 166400005341, 29000318 | A violation beside a removed node has a gap and no suspect, as in seed-770450 | Open, not traced |
 | 12400003313, 102400003235 | A chain lacks its fork, as in seed-3800030785 | [Fixed](../../decisions/saying-why.md#two-rare-seeds) (seed-12400003313). It is another cause: the later fork is a shown event that leads to the match only by a wait which the chain leaves out |
 | seed-12400003823, 167400004629 | A true report lacks a matching event that came late | The first was the verifier's mistake. Twins have no one count of steps, so it allowed the report to settle at the first twin's step, and still owed growth until 10 s after the deadline. It now counts from the report's own time in that case. The second [is fixed](../../decisions/saying-why.md#two-rare-seeds) |
 | 167400002226 | An answer beside slow steps takes 10.2 s, as in seed-100000008863 | Open, not traced |
+| 168200000757 | A true report is late beside a late node and an unrelated dead one. The two waits seem to add up, as in seed-150000000239 | Open, not traced further |
