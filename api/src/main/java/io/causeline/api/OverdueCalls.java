@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,8 +54,12 @@ final class OverdueCalls implements Runnable {
 
   @Override
   public void run() {
+    run(view -> view.overdue().isOpen());
+  }
+
+  void run(Predicate<View> isStored) {
     try {
-      List<News> due = due();
+      List<News> due = due(isStored);
       if (!due.isEmpty() && isCaller()) {
         receiver.post(webhook.notification(due));
       }
@@ -65,7 +70,7 @@ final class OverdueCalls implements Runnable {
     }
   }
 
-  private List<News> due() {
+  private List<News> due(Predicate<View> isStored) {
     List<String> shown = backend.overdueGaps(0).stream().map(Gap::id).toList();
     if (shown.isEmpty()) {
       return List.of();
@@ -84,7 +89,7 @@ final class OverdueCalls implements Runnable {
         .filter(id -> owed.stream().noneMatch(part -> part.id().equals(id)))
         .forEach(done::add);
     // No webhook can post what the ledger lacks.
-    long patience = view.overdue().isOpen() ? IN_TURN.toNanos() : 0;
+    long patience = isStored.test(view) ? IN_TURN.toNanos() : 0;
     return owed.stream()
         .filter(part -> now - shownAt.getOrDefault(part.id(), now) >= patience)
         .filter(part -> done.add(part.id()) && receiver.audience().wantsGap(part, view.rules()))

@@ -91,16 +91,20 @@ class WebhookTest {
     server.stop(0);
   }
 
-  @Test
-  void theOverdueGapIsPostedOnceOutOfTurnIfTheLedgerLacksIt() {
+  @ParameterizedTest(name = "the ledger has it: {0}")
+  @ValueSource(booleans = {true, false})
+  void theOverdueGapIsPostedOnceOutOfTurnAndWaitsOnlyIfTheLedgerHasIt(boolean isStored) {
     var hurried = new AtomicInteger();
     var calls =
         new OverdueCalls(receiver(""), webhook, monitor, hurried::incrementAndGet, () -> nanos);
     monitor.overdue = List.of(Samples.gap("overdue", true, List.of("paid")));
     try {
-      calls.run();
+      calls.run(view -> isStored);
+      assertThat(taken).hasSize(isStored ? 0 : 1);
+
       nanos += OverdueCalls.IN_TURN.toNanos();
-      calls.run();
+      calls.run(view -> isStored);
+      calls.run(view -> isStored);
       assertThat(hurried).hasValue(1);
       assertThat(taken).singleElement().extracting(Notification::gaps).isEqualTo(monitor.overdue);
     } finally {
