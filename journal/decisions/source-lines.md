@@ -54,6 +54,9 @@ A persistent actor's message allocates 8 bytes more. What the weaving adds to an
 At first these lost the lines that the stack had given them: a request to an HTTP client, a Kafka record, `ref::tell`. No test saw it, and an example's output did.
 Weaving each client's calls would need a list of them. So a send with a record and no site reads the stack, on the credit of one more line. Four looks in a row that find nothing make that line rest.
 
+The same output showed no line for a `pipeToSelf` of a plain value. What travels is a completion, and the actor makes the message from it later.
+So that one completion takes the line, and the framework's wrapper keeps it for the case that a rule names the message's send.
+
 ## Helpers
 
 Real code asks through a helper, such as Ditto's `AskWithRetry`, so every fork had the helper's line. Marking each call that passes a reference would miss a helper that keeps its reference in a field,

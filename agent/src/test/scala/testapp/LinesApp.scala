@@ -35,7 +35,7 @@ object LinesApp {
     system.spawn(TypedTeller(sink), "typed") ! Go
     system.spawn(TypedWriter(sink), "writer") ! Go
     system.actorOf(Props(new ClassicWriter(sink.toClassic))) ! Go
-    require(heard.tryAcquire(23 + Flood, 60, SECONDS))
+    require(heard.tryAcquire(25 + Flood, 60, SECONDS))
   }
 }
 
@@ -79,6 +79,8 @@ object TypedTeller {
           Behaviors.same
         case _ =>
           context.ask[Said, Any](sink, _ => Said(here(), "contextAsk"))(_ => "unanswered")
+          context.pipeToSelf(Future.successful(Said(here(), "pipedMessage")))(_.get)
+          context.pipeToSelf(Future.successful(here()))(line => Said(line.get, "pipedValue"))
           timers.startSingleTimer(Said(here(), "timer"), 1.milli)
           Behaviors.same
       }

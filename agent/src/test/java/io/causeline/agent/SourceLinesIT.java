@@ -45,7 +45,7 @@ class SourceLinesIT {
     assertThat(receives)
         .filteredOn(it -> !isOfFlood(it))
         .filteredOn(it -> sendsAreNamed || !"indirect".equals(it.fields().get("way")))
-        .hasSize(sendsAreNamed ? 23 : 22)
+        .hasSize(sendsAreNamed ? 25 : 24)
         .allSatisfy(
             it ->
                 assertThat(lineOfSend(it))

@@ -20,13 +20,16 @@ public enum BuiltIn {
   REQUEST,
   DEATH_NOTICE,
   /** Names a cause of the element for which a stream acts. */
-  FOR_ELEMENT;
+  FOR_ELEMENT,
+  /** The completion that {@code pipeToSelf} sends. It has that call's line, as no other does. */
+  PIPED;
 
   public Shape newShape() {
     return switch (this) {
       case COMPLETIONS -> Mark.COMPLETIONS.newShape();
       case PERSISTED -> Mark.PERSISTED.newShape();
       case FOR_ELEMENT -> Mark.ELEMENT.newShape();
+      case PIPED -> COMPLETION.newShape();
       default -> Shape.builtIn(name().toLowerCase(Locale.ROOT).replace('_', ' '));
     };
   }

@@ -272,7 +272,9 @@ public final class RecordWriter {
         || (!root && !reading.watched() && activity.sends == Stamp.INDEX_MAX)) {
       resume(context, activity);
     }
-    int site = message instanceof BuiltIn ? Sites.NONE : context.takeSite();
+    boolean hasLine =
+        !(message instanceof BuiltIn) || (message == BuiltIn.PIPED && !activity.ofThread);
+    int site = hasLine ? context.takeSite() : Sites.NONE;
     if (root || reading.watched()) {
       RecordKind kind = root ? RecordKind.ROOT : RecordKind.SEND;
       write(

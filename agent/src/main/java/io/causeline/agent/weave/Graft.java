@@ -78,6 +78,7 @@ enum Graft {
       "stream.impl.fusing.GraphInterpreterShell$AsyncInput"),
   SITED(
       CallSites.Sited.class,
+      "actor.typed.internal.AdaptMessage",
       "persistence.Eventsourced$AsyncHandlerInvocation",
       "persistence.Eventsourced$StashingHandlerInvocation",
       "persistence.typed.internal.Callback",

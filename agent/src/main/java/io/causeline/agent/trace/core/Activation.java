@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
@@ -22,6 +23,7 @@ import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.EventKind;
@@ -90,6 +92,9 @@ public final class Activation {
 
   /** Whether a function of the application's sees what the handler unstashes. */
   public boolean wrapsUnstashed;
+
+  /** The line of the {@code pipeToSelf} whose result is being made into a message. */
+  private int pipedAt;
 
   /** See {@link #postpone}. */
   private @Nullable List<Runnable> postponed;
@@ -497,6 +502,7 @@ public final class Activation {
     stoppedByUnstashed = false;
     wrapsUnstashed = false;
     postponed = null;
+    pipedAt = Sites.NONE;
   }
 
   public void begin(Object actorCell, Object message) {
@@ -521,6 +527,7 @@ public final class Activation {
         || (kind == Kind.ADAPTER && payload == null)
         || (kind == Kind.RECEIVE_TIMEOUT && traced().typed)) {
       owed = Owed.STEP_IF_DELIVERED;
+      pipedAt = message instanceof CallSites.Sited piped ? piped.causelineSite() : Sites.NONE;
     } else {
       Omissions.note(frame, EventKind.RECEIVE, message);
       beginStep(payload == null ? MessageClasses.unwrap(message) : payload, message);
@@ -572,6 +579,8 @@ public final class Activation {
    */
   private void beginStepInPlaceOfSent(Object message) {
     Object payload = MessageClasses.unwrap(message);
+    int site = pipedAt;
+    pipedAt = Sites.NONE;
     if (payload != frame.payload
         && !Stamps.hasNoPast(frame.record, frame.tick)
         && Node.recorder().watchesSend(traced(), payload)) {
@@ -579,6 +588,7 @@ public final class Activation {
         start();
       }
       enterForMessage();
+      frame.context.site = site;
       Node.recorder().send(frame.context, payload);
       frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
     }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -518,6 +519,9 @@ public final class Frame extends OwnCarrier {
     boolean applications = MessageClasses.isApplications(content);
     if (adapted && !passesOn(content, true) && !MessageClasses.isDeclared(content)) {
       // A future's failure or plain value: only the message made from it has a useful name.
+      if (message instanceof CallSites.Sited piped) {
+        piped.causelineSite(Math.max(Sites.NONE, context.site));
+      }
       send(BuiltIn.COMPLETION, applications, true, out);
       out.payload = null;
     } else {
@@ -583,7 +587,9 @@ public final class Frame extends OwnCarrier {
       continuation.beforeHandingOn();
     }
     open();
-    Node.recorder().send(context, applications ? content : MessageClasses.asRecorded(content));
+    Object recorded = applications ? content : MessageClasses.asRecorded(content);
+    Node.recorder()
+        .send(context, adapted && content == BuiltIn.COMPLETION ? BuiltIn.PIPED : recorded);
     out.causelineCarry(context.stampId(), context.stampBits(), content);
   }
 
