@@ -28,7 +28,8 @@ Each monitor sets its own share, in twelfths, and says it in its heartbeats. Eve
 | Lower it only after 1.5 s at over 90%, beside others under 65% | Nothing moved in an overload, which is right. But a monitor at half speed also waits for the others now and then, so it took 13 s and 28 s to be found, and the gap opened |
 
 The fourth, which adds up evidence, passed `half-speed` at a load that the monitors could carry. But after two deaths it still moved shares [in all six runs](what-the-surges-measured.md#two-killed).
-Of three monitors, the lower median of the other two is the idler one, and a frontier that stands still makes the need look endless. So now it goes by the upper median, halves a share at most, and waits 30 s after the workers have changed. None of that holds beside idle monitors.
+Of three monitors, the lower median of the other two is the idler one, and a frontier that stands still makes the need look endless. So now it goes by the true median, halves a share at most, and waits 30 s after the workers have changed. None of that holds beside idle monitors.
+The upper median was too blunt: with two slow monitors it is the busiest fast one, and the second slow one was found after 32 s.
 
 Shares could also collapse for good. When two very slow monitors recovered just as two others died, the three survivors wandered between 0 and 8 parts, and each that was left with the most got nearly all the work. Now all go back to full shares when none has one.
 

@@ -191,7 +191,7 @@ public final class OwnShare {
   }
 
   private static int median(int[] sorted) {
-    return sorted[sorted.length / 2];
+    return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
   }
 
   /** Of those that have any share. With none, nobody has room. */
