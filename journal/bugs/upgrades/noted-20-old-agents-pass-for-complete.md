@@ -51,12 +51,14 @@ The other three are one suspect each of `customs-quorum`, `claim-paid` and `lost
 A lost record could have satisfied them, so no monitor can say more than "suspect". The check was wrong. It now takes a suspect from those three rules in the second load, and holds a third load to the former limits.
 It also accepts the old simulator's exit code 2 only where that has failed to read a report of the new release.
 
-**Neither check has been seen to pass whole.** Each was run at 5,000 messages a second on a crowded machine.
+**Neither check has been seen to pass whole.** Each was run at 5,000 messages a second, while the rest of the machine was crowded.
 
 | Check | First load | Second load | Third load |
 |---|---|---|---|
 | `upgrade` | passed | passed | `verify` got no answer from the leader, at a load average of 117 |
 | `pekko-upgrade` | passed: 277 violations, none false or missed | failed: 133 of 195 reported, 62 suspects and 16 "false links" | not reached |
+| `pekko-upgrade`, with `--skip` | passed | passed: 189 of 196 reported, and 7 suspects of those three rules | 204 of 204 reported, and no gap. It failed, since `confirmed-once` was never violated, and every rule must report |
 
-That second load used the same shipments as the first. So its reports held true events of the first load, which its ground truth lacked. Each load of `pekko-upgrade` now has its own shipments (`--skip`), but that has not been run.
+The second load that failed had used the same shipments as the first. So its reports held true events of the first load, which its ground truth lacked. Each load of `pekko-upgrade` now has its own shipments (`--skip`).
+Its third load now lasts 120 s, as the check did in 0.7.0, to give the rarest rule a violation. That has not been run.
 The simulator's loads still share theirs.
