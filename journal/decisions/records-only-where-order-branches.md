@@ -24,6 +24,47 @@ A descent by way of another actor would not do: the set-up's own link is what le
 | No record for a callback that only makes unnamed sends | Its sends would need indexes that no other user of that stamp has, and would show a time from before it ran |
 | No root for a callback that a thread with no past has set up | A report's assumption of `no outside order` rests on that root's time |
 
+## A journal's answer
+
+A write had three records around its step: `(writing)`, `(persisted)`, and the event that followed. Where that event is a `persists` or a send that a rule names, and the actor has recorded nothing since `(writing)`,
+it now names the write's step as its cause, and `(persisted)` is left out. The log then looks as if the step had sent it, at its true time.
+An unnamed send keeps the aside, since it would otherwise show the time of the write. `(writing)` cannot share its step's record without a new format: the step is published before the handler has made its event.
+
+## What it gained
+
+`RATE=100 SECONDS=20 WARM_UP=10 lab/ditto/run`, on 12 cores of a quiet machine with other benchmarks beside it. Three runs of each, by turns, with both changes and with neither. Ditto had only the quick compiler.
+
+| | Without | With |
+|---|---|---|
+| Records a message | 10.3, 10.3, 10.3 | 7.0, 7.0, 7.0 |
+| Batch bytes a message | 65.5, 65.4, 65.1 | 56.2, 55.7, 56.0 |
+| Events in the chains of the three broken rules | 291 to 293; 399 to 402; 319 to 321 | 142 to 146; 215 to 223; 156 to 160 |
+| Questions for a report of `broken-race` | 13.8, 13.8, 13.8 | 8.8, 8.4, 9.4 |
+| The services' processor time, ms a request | 26.2, 24.3, 28.2 | 24.0, 24.5, 28.3 |
+| The monitor's processor time, µs a message | 149, 137, 152 | 140, 140, 160 |
+
+Each run had the same 15 reports, complete, and no gap. **No gain in processor time was shown, and the target of 3 records is missed.**
+A loop of `CompletableFuture`s that gains nothing (`agent-cost --case STAGE`) allocates the same 209 bytes a callback. The agent added 96, 118 and 175 ns to it without, and 96, 161 and 196 with: the noise hides any change.
+The second change was not measured by itself. It can save one record for each write, which is under 1 of the 93 that a request has lost.
+
+**`accounts` and `bookings` gain nothing:** 3.5 and 3.39 records a message, in one short `bench/mirror run` each on crowded cores. We had expected 3.17 for `accounts`.
+But a typed actor of the tested Pekko publishes each event on the event stream before its callback runs. That unnamed send brings `(persisted)` back, unless a rule names the `persists`.
+If the publication named `(writing)` instead, `accounts` would have about 3.0. Its index would have to go on from that of the journal's request, and a subscriber's chain would show it at the time of the write. That was not built.
+
+**What is left,** of 222 records a request in an earlier run at 20 requests a second:
+
+| Records | Are | What would remove them |
+|---|---|---|
+| 30 | Steps | Nothing |
+| About 28 | `(line)` asides of [unnamed sends](source-lines.md). Each line has credit for 10 a second, so their share falls only at high rates | Less credit |
+| About 55 | Strands that send, take a reply, or take a result from another owner | Nothing, by the rule above |
+| About 38 | Their joins | One record with two causes. The engine takes `previous` for a strand's own order, so that is a new format |
+| About 20 | Starts, stops, signals and two freed names for each stop | One record for both names, which is a new format too |
+| 8 | Roots of callbacks that MongoDB's driver sets up on its own threads | See the options above |
+| The rest | Waits, streams' elements, crossings, and named sends | |
+
+Without the asides that is 6 records a message, and both new formats would leave nearly 5. A flow of `bookings` has no chain of callbacks and no write.
+
 ## The test
 
 `LeftOutIT` runs seeded programs of chained futures twice, once with nothing left out. They mix actors, threads, HTTP requests, asks and reads, and are the same each time, since one party runs at a time.
@@ -39,3 +80,6 @@ The first callback of a thread now has its record.
 
 **Wrong guesses.** The first descent merged arrays one record at a time. `HeapIT` caught that: `fallbackTo` over ten times the futures allocated 21 times as much. It is now made once, when a strand first hands a stamp on.
 The first comparison kept every least set of parties, and did not end on 1,000 programs, since each thread's strand is a party of its own.
+
+`RecorderTest` has the journal's answer, and `LaneTest` fails if only the general path leaves it out. `lab/finds/run left-out-callback-changes-a-verdict` puts 17 flows that were aimed at the descent through a real monitor.
+**Not done:** the older scenes are checked against their own claims, and not against a whole log. Programs with a full ring, a change of rules, or callbacks on other threads are not among `LeftOutIT`'s.
