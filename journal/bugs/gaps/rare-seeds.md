@@ -23,4 +23,5 @@
 | 12400003313, 102400003235 | A chain lacks its fork, as in seed-3800030785 | [Fixed](../../decisions/saying-why.md#two-rare-seeds) (seed-12400003313). It is another cause: the later fork is a shown event that leads to the match only by a wait which the chain leaves out |
 | seed-12400003823, 167400004629 | A true report lacks a matching event that came late | The first was the verifier's mistake. Twins have no one count of steps, so it allowed the report to settle at the first twin's step, and still owed growth until 10 s after the deadline. It now counts from the report's own time in that case. The second [is fixed](../../decisions/saying-why.md#two-rare-seeds) |
 | 167400002226 | An answer beside slow steps takes 10.2 s, as in seed-100000008863 | Open, not traced |
+| seed-7160200001662 | A chain stops at a Kafka read, 16 ms after its write, in a run with pauses of 200 s | Open. `ReadSource` answers unknown for it. Whether the position was used twice, or an old slice could not be searched, was not traced |
 | 168200000757 | A true report is late beside a late node and an unrelated dead one. The two waits seem to add up, as in seed-150000000239 | Open, not traced further |
