@@ -79,3 +79,7 @@ So the longer wait no longer loses suspects, but it makes reports late and gains
 | Now | 8 | 361 of 389 | 28 | 5.4% |
 
 The excess on four cores was an overdue gap while the monitors were cold. An earlier run had 10.0% against 5.9%, and was not traced.
+
+`lab/finds/losses/paused-nodes.sh` (100 nodes, 150,000 messages a second, pauses of 7 s) passed on eight cores of its own. All 2,517 violations were reported, the slowest after 8.3 s.
+But 30.5% of the triggers lay under a gap, with the overdue gap open for much of the run. And 19 of 2,073,296 were not shown to be checked, where only 3 keys had close calls.
+On crowded cores the same script failed, with 89% in time where it needs 90%.
