@@ -77,6 +77,9 @@ enum StageKind {
 
   private static final ClassFacts<StageKind> KINDS = ClassFacts.from(StageKind::ofClass);
 
+  private static final ClassFacts<Boolean> DIVIDES = among("Partition|Balance|WireTap");
+  private static final ClassFacts<Boolean> REPLACES = among("OrElse|RecoverWith");
+
   private final Pattern classes;
 
   StageKind(String names) {
@@ -91,6 +94,21 @@ enum StageKind {
       case ACCUMULATES -> StreamSources.isSupervised(logic) ? KEEPS_STATE : kind;
       default -> kind;
     };
+  }
+
+  /** Whether an outlet's end may have waited for elements that left by another. */
+  static boolean divides(Object logic) {
+    return DIVIDES.get(logic.getClass());
+  }
+
+  /** Whether it may give out another source's elements only because of how its input has ended. */
+  static boolean replaces(Object logic) {
+    return REPLACES.get(logic.getClass());
+  }
+
+  private static ClassFacts<Boolean> among(String names) {
+    String classes = PACKAGES + "(" + names + ")(\\$.*)?";
+    return ClassFacts.from(type -> Framework.nameOf(type).matches(classes));
   }
 
   boolean readsFutures() {

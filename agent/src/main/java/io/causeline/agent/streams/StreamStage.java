@@ -48,6 +48,9 @@ public final class StreamStage {
   /** The causes that a stage's own state may add. */
   private final ElementCauses ofState;
 
+  /** Those that an input's end may add to later elements, if it may. */
+  private final @Nullable ElementCauses ofEarlierEnd;
+
   private final StreamEnd end;
   private @Nullable ElementGroup group;
   private final @Nullable Window window;
@@ -64,7 +67,11 @@ public final class StreamStage {
             ? start
             : kind.keepsResults() ? NONE : UNKNOWN;
     ofState = kind == StageKind.KEEPS_STATE ? StageNames.behind(logic) : NONE;
+    ofEarlierEnd = StageKind.replaces(logic) ? StageNames.behind(logic) : null;
     end = new StreamEnd(actor, isGathered);
+    if (StageKind.divides(logic)) {
+      end.keepAlways(StageNames.behind(logic));
+    }
     window = kind == StageKind.SLIDES ? new Window() : null;
     boolean groups = kind == StageKind.GROUPS || kind == StageKind.PREFIXES;
     group = groups ? new ElementGroup(actor, logic) : null;
@@ -181,6 +188,8 @@ public final class StreamStage {
       causes = UNKNOWN;
     } else if (kind == StageKind.KEEPS_STATE) {
       causes = actor.both(causes, ofState);
+    } else if (ofEarlierEnd != null && end.hasInputEnded()) {
+      causes = actor.both(causes, ofEarlierEnd);
     } else if (kind == StageKind.ZIPS && actor.inHand() != null) {
       causes = actor.both(actor.inHandOrUnknown(), causes);
       end.passOn();
