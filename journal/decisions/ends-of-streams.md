@@ -50,5 +50,8 @@ HTTP's and TCP's own stages are left nameless, since each request passes them an
   and that push made it forget who had completed it. Eleven of the new cases failed, all those in which the stream was slower than its producer.
 - That a stage takes each element that it is offered. `drop` asks for the next without a look, so the dropped one was no cause of the end. The test's stage before it mostly
   kept that element too, and so it failed only on a loaded machine. An element that is still on its connection when the next one or the end comes now counts as dropped.
+- That every element which is passed on reaches the sink. `divertTo` passes it to another, and a result that had waited for it was reported as not caused by it. And that only sinks act on an end:
+  `orElse` lets its alternative in for one, which `Sink.head` never sees. A review found both among 30 ways to end a stream (`lab/finds/run stream-ends`). They are unknown now.
+  Counting them would need the causes for each outlet and inlet. `groupBy` is left as it was, since nobody takes one key's elements for causes of another's result.
 - That the end can be handed to the next stage when the outlet is closed. `take` may end for an element while the source's end still waits behind that.
   So the causes wait on the connection until the interpreter delivers the end.

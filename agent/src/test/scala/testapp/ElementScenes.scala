@@ -43,6 +43,7 @@ final class ElementScenes(shared: Shared) {
     for ((name, sink) <- concluding; (way, stages) <- beforeEnd) play(s"element-$name-$way")(ends(stages, sink, 5))
     play("element-failure")(failure())
     play("element-endOfMany")(endOfMany())
+    play("element-endOutOfSight")(endOutOfSight())
     play("element-endOfOwnStage")(endOfOwnStage())
     play("element-endsEarly")(endsEarly())
     play("element-fixed")(fixedSources())
@@ -194,6 +195,15 @@ final class ElementScenes(shared: Shared) {
     val (notes, end, after) = ended(flow, Sink.ignore, 40)
     Seq(notes.head, notes.last, end).foreach(Claims.causes(_, after))
     Claims.mayCause(notes(30), after)
+  }
+
+  /** The sink sees neither an element that was diverted, nor the end that let the alternative in. */
+  private def endOutOfSight(): Unit = {
+    val (notes, end, after) = ended(flow.divertTo(Sink.ignore, _ => true), Sink.seq, 1)
+    Claims.mayCause(notes.head, after)
+    Claims.causes(end, after)
+    val (_, emptyEnd, afterOther) = ended(flow.orElse(Source(List(Nil))), Sink.head, 0)
+    Claims.mayCause(emptyEnd, afterOther)
   }
 
   /** A function's exception is for its element. A future's failure is not followed. */
