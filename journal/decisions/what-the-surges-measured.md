@@ -48,6 +48,13 @@ On a crowded machine, one run each.
 | Two of five killed at 300,000, with whole cores | No gap, and no report after 4.9 s |
 | `lab/finds/overload/full-log.py` | A burst outlasted logs of 32 MB. They kept their size, skipped time had its gaps, checking caught up, and no answer was false, missed or late. 291 of 332 violations had reports |
 
+## Still failing
+
+| Check | State |
+|---|---|
+| The simulation's `BACKLOG`, seeds 600630, 9100360, 9100400 and 170200000120 | They miss the drain's deadline, at the same moments with shares, the partitions' order and the linkers' turns switched off. The cause is not known |
+| The audit's `all-killed` and `awkward` | [They fail](../../docs/audit.md#what-fails), in one run each on a crowded machine. The other six that failed on 0.7.0 were not run |
+
 ## What to do next
 
 1. Find out why `capacity` ends early on this commit. Bisect with a lower `TOP`.
