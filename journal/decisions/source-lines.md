@@ -47,6 +47,8 @@ Each "after" also has the other changes of that hour.
 | No rule names | The same | 58, 73, 72; 81, 78, 75 | 54, 53, 46; 47, 44, 48 |
 
 So the cost is within the noise of about 10 ns. `bench/run agent-cost` could not tell it either: its `MESSAGE` added 130 and 239 ns before, and 113 and 198 after.
+That is a busy line. An application with many lines that are each seldom used pays in records: on Ditto at 20 requests a second, about 28 of a request's 222 are such asides.
+One credit for the whole node would bound that, and is not built.
 A persistent actor's message allocates 8 bytes more. What the weaving adds to an application's start was not measured.
 
 ## Calls that are not woven
