@@ -51,6 +51,16 @@ No test catches the last, which takes a thread's past before an old result for a
 
 At 500 ms, deadlines really break, and most of what is left fetches chains. Under `teams.rules` at 200 ms, lasting paths took 34.9 to 2.4.
 
+The engine's time was taken with `--rate 150000 --nodes 40 --seconds 31 --seed 9173`, as `thread_ns` at second 30. Old and new took turns three times, on reserved cores of a busy machine, and had the same reports.
+
+| | 1 ms | 200 ms | 500 ms |
+|---|---|---|---|
+| Before, in µs a message | 1.5 to 2.0 | 4.0 to 4.6 | 10.5 to 11.5 |
+| After | 1.4 to 1.9 | 3.0 to 3.4 | 3.3 to 4.0 |
+| State before and after, in MB | 26 and 26 | 27 and 41 | 33 and 45 |
+
+So a slow hop still costs twice what a quick one does. Whole monitors (`bench/real`) were not measured.
+
 A tape of three real JVMs with a median hop of 106 ms, copied four times, went from 84.5 to 1.4, with the same reports. `bench/run reference --tape FOLDER` judges such a tape.
 Merged tapes show 24 to 40 gaps with the old engine and the new alike, which nobody has explained.
 
