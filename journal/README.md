@@ -12,6 +12,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ## Decisions
 
+- [A long chain opens as a list (page-49)](decisions/a-chain-as-a-list.md)
 - [A full log drops its oldest time](decisions/a-full-log-drops.md)
 - [A queue in place of skips](decisions/a-queue-in-place-of-skips.md)
 - [A streamed response is recorded as an actor of its own](decisions/a-response-is-its-own-actor.md)
@@ -20,6 +21,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What the agent costs, and why two targets are missed](decisions/agent-cost.md)
 - [Where the agent hooks, and what a missing hook does](decisions/agent-hooks.md)
 - [The hooks' own cost](decisions/agent-hot-path.md)
+- [Naming an entity's children](decisions/an-entitys-children.md)
 - [A store's answer is caused by the step that asked](decisions/answers-of-a-store.md)
 - [Archives count their copies until none is lacking](decisions/archives-count-their-copies.md)
 - [The audit of release 0.1.0](decisions/audit-of-0.1.0.md)
@@ -49,6 +51,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What each rule costs](decisions/cost-of-each-rule.md)
 - [What a sweep of random cases costs](decisions/cost-of-sweeps.md)
 - [What the fixes cost](decisions/cost-of-the-fixes.md)
+- [Coverage is stored, and "checked late" follows from it](decisions/coverage-is-the-fact.md)
 - [Hooks for journals' queries and Kafka](decisions/crossings-by-position.md)
 - [Crossings in the engine](decisions/crossings-in-the-engine.md)
 - [Unknown and lost pasts have dates (jolt-1, jolt-2, jolt-5)](decisions/dated-pasts.md)
@@ -59,12 +62,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A clause, and not a rule, is what keeps its state](decisions/editing-rules.md)
 - [An element's causes in a stream](decisions/elements-in-streams.md)
 - [Only one who has accounted for a node's records may end it](decisions/ending-dead-nodes.md)
+- [The causes of a stream's end](decisions/ends-of-streams.md)
 - [Fault tests from the outside](decisions/fault-tests.md)
 - [Faults on the new data path](decisions/faults-on-the-new-data-path.md)
 - [A fiber is a chain of callbacks (effects)](decisions/fibers-are-chains-of-callbacks.md)
 - [What the file cache costs](decisions/file-cache.md)
 - [Finding an actor gone](decisions/finding-an-actor-gone.md)
 - [A fleet's day in ten minutes](decisions/fleet-day.md)
+- [Correct flows need no search](decisions/flows-with-no-search.md)
 - [What the framework sends in answer](decisions/framework-answers.md)
 - [Free names: wildcards, and ends that the agent has forgotten](decisions/free-names.md)
 - [The last cuts to the agent's latency, and what is left](decisions/giving-way.md)
@@ -72,6 +77,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Hints in the stamp, or footholds alone](decisions/hints-or-footholds.md)
 - [A hot key is judged by walking from the trigger](decisions/hot-keys.md)
 - [Checking the monitors from outside](decisions/independent-verifier.md)
+- [A join that is not followed has an unknown past](decisions/joins-through-shared-state.md)
 - [What a sleeping or waiting key misses](decisions/keys-that-wait.md)
 - [A killed container loses only what it owed](decisions/killed-containers.md)
 - [Kubernetes as a witness](decisions/kubernetes-witness.md)
@@ -86,6 +92,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Less compiling](decisions/less-compiling.md)
 - [Faults that were noted, and have no test](decisions/limits-with-no-test.md)
 - [Linking calls by a header](decisions/link-hosts.md)
+- [One click from the pager](decisions/links-from-the-pager.md)
 - [Keeping other users out of a local cluster](decisions/local-users.md)
 - [Doing periodic work less often](decisions/longer-periods.md)
 - [Losses by node](decisions/losses-by-node.md)
@@ -107,6 +114,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [One harness for the finds](decisions/one-harness-for-the-finds.md)
 - [One pool accounts for the heap](decisions/one-heap-pool.md)
 - [One report for a race over many keys](decisions/one-report-for-many-keys.md)
+- [A report on one screen](decisions/one-screen.md)
 - [An executor with one thread orders its tasks (one-thread)](decisions/one-thread-orders-its-tasks.md)
 - [An open gap keeps the ten seconds under overload](decisions/open-gap-under-overload.md)
 - [Which outages are gaps, and for whom](decisions/outage-gaps.md)
@@ -118,16 +126,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
 - [The ledger keeps the peers with no agent](decisions/peers-in-the-ledger.md)
 - [A `persists` causes what its own callback does](decisions/persists-is-a-cause.md)
+- [Quick elections](decisions/quick-elections.md)
 - [The quick visit](decisions/quick-visit.md)
 - [Shadow rules, muted groups, and which reports page](decisions/quiet-reports.md)
 - [Does the agent change how often races occur?](decisions/races-in-a-burst.md)
 - [Sockets: rounds, or a waking for each frame](decisions/reading-in-rounds.md)
 - [Reading a field without running the application](decisions/reading-values.md)
+- [Reads among a million reports](decisions/reads-among-a-million.md)
 - [Whether real agents' traffic gains as the simulator's does](decisions/real-agents-traffic.md)
 - [Real traffic at the reference load's size](decisions/real-load.md)
 - [The recorder's clock](decisions/recorder-clock.md)
 - [The recorder: one ring for all threads](decisions/recorder-ring.md)
 - [The recorder's spool and its monitor](decisions/recorder-spool.md)
+- [A record is written only where order branches or joins](decisions/records-only-where-order-branches.md)
 - [A workload whose every violation is planted](decisions/reference-workload.md)
 - [Reliable delivery is transport](decisions/reliable-delivery.md)
 - [Repeated reads of a Kafka record](decisions/repeated-reads.md)
@@ -141,13 +152,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Packages by process and by job, and finds by subject](decisions/rooms-for-the-code.md)
 - [The rule language and its plan](decisions/rule-language.md)
 - [Work that stops two monitors is given up](decisions/runaway-work.md)
+- [Forks that are sends, and reasons that are true](decisions/saying-why.md)
 - [Runs on a thousand machines, and what adding monitors gains](decisions/scale-runs.md)
 - [Sets of rules](decisions/sets-of-rules.md)
+- [Shares by measured speed](decisions/shares-by-speed.md)
 - [Shipping from a process of its own](decisions/shipper-process.md)
 - [The short path takes persistence, timers and asks](decisions/short-path-for-persistence.md)
 - [The agent has a short path](decisions/short-path-in-the-agent.md)
 - [A slice names its silent nodes as one set](decisions/silences-as-a-set.md)
 - [Slow hops and step windows](decisions/slow-hops.md)
+- [A send's own line](decisions/source-lines.md)
 - [Time that all monitors have lost](decisions/standstills.md)
 - [Monitors that are starved of processor time](decisions/starved-monitors.md)
 - [Where open matches live](decisions/state-in-memory.md)
@@ -160,8 +174,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
 - [Testing that an edit changes no alert](decisions/test-of-harmless-edits.md)
 - [Testing the agent's kinds of bug](decisions/tests-of-the-agents-kinds.md)
+- [Which test broke a rule](decisions/tests-under-the-gate.md)
 - [What became of the agent's recorded limits](decisions/the-agents-recorded-limits.md)
 - [The gap for lateness follows from the partitions' progress](decisions/the-overdue-gap.md)
+- [The sender's cost for each record, and the application's start](decisions/the-sender-and-the-start.md)
 - [Three checks that were loosened, and are restored](decisions/three-checks-restored.md)
 - [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
 - [Which of a request's strands `through` passes](decisions/through-and-own-requests.md)
@@ -171,9 +187,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The story of a key](decisions/trace.md)
 - [Typed losses](decisions/typed-losses.md)
 - [Actors whose id is unknown](decisions/unknown-ids.md)
+- [Verifying a large run in five minutes](decisions/verifying-in-five-minutes.md)
 - [Checking waits 8.4 s for a late node](decisions/waiting-for-late-nodes.md)
 - [Order without a message](decisions/waits-and-streams.md)
 - [A chain leaves out a thread's waits for other work (K24)](decisions/waits-in-chains.md)
+- [Warm starts](decisions/warm-starts.md)
 - [Weaving breaks nothing: a library is woven whole or not at all](decisions/weaving-breaks-nothing.md)
 - [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
 - [What cannot be known](decisions/what-cannot-be-known.md)
@@ -181,6 +199,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What the clocks cannot tell](decisions/what-clocks-cannot-tell.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
 - [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
+- [What the surges measured](decisions/what-the-surges-measured.md)
+- [A group says which deploy brought it (page-50)](decisions/which-deploy-brought-it.md)
 - [Whole paths: ends below a wildcard, and in an earlier JVM](decisions/whole-paths.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
 - [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
@@ -408,6 +428,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A frozen machine's stale times decided deadlines](bugs/clocks/core-1-misdated-records.md)
 - [An answer that is as slow as a freeze was long hides it (ebb-1)](bugs/clocks/ebb-1-answer-as-slow-as-the-freeze.md)
 - [A leader that is frozen briefly sets the cluster's time back (gale-2)](bugs/clocks/gale-2-frozen-leader-sets-time-back.md)
+- [neap-3: a story omitted events just after a long freeze](bugs/clocks/neap-3-story-after-a-long-freeze.md)
 - [ops-5: `status` advised a restart that no longer reset cluster time](bugs/clocks/ops-5-advice-on-cluster-time.md)
 - [A growing clock error made sequence rules pass over events (record-1)](bugs/clocks/record-1-growing-clock-error.md)
 - [A fast clock pushed a healthy node's clock ahead (record-3)](bugs/clocks/record-3-pushed-clock.md)
@@ -510,6 +531,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-3: a race with a JVM that ran only in an outage was missed](bugs/gaps/kept-3-race-beside-an-outage.md)
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
 - [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
+- [left-too-high: an incident's count exceeds the rules' own (open)](bugs/gaps/left-too-high.md)
 - [The witness ended a node before its successor could ship the records](bugs/gaps/libs-1-witness-ends-too-early.md)
 - [libs-11: a new witness does not know the end of a pod that is deleted](bugs/gaps/libs-11-new-witness-forgets-an-end.md)
 - [The witness was blind on a dead connection (libs-9)](bugs/gaps/libs-9-witness-dead-watch.md)
@@ -541,6 +563,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A container that is killed as it joins gets no gap for its time unheard (storm-1)](bugs/gaps/storm-1-killed-as-it-joins.md)
 - [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
 - [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
+- [A correct flow's suspect stayed, if the late pass was there first](bugs/gaps/suspect-behind-the-late-pass.md)
 - [tally-2: a gap stayed open for good for a peer that has the agent](bugs/gaps/tally-2-monitored-peer-left-behind.md)
 - [An unrelated node's death left triggers unchecked beside crossings (unrelated-rare)](bugs/gaps/unrelated-rare.md)
 - [The roster was taken for all of history](bugs/gaps/upkeep-2-forgotten-nodes.md)
@@ -661,6 +684,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [press-4: one search past a wildcard stalled one monitor after another](bugs/overload/search-past-a-wildcard.md)
 - [Late checking after a burst took minutes for one slice, and stopped the present (feared-fall)](bugs/overload/searches-for-a-feared-fall.md)
 - [Searches for correct flows kept a flood going for ever](bugs/overload/searches-prolong-a-flood.md)
+- [After a takeover, a search waited for the whole backlog](bugs/overload/searches-starved-by-a-backlog.md)
 - [Why overload killed monitors with small heaps](bugs/overload/small-heaps.md)
 - [soak-2: a replay waited for each slice that it had dropped](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md)
 - [api-5: one small story ran three monitors out of heap](bugs/overload/story-holds-every-gap.md)
@@ -737,6 +761,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [No rule can name a Scala 3 enum's case with no parameters (outside-4)](bugs/rules/outside-4-enum-case.md)
 - [public-5: different texts were equal if they had unpaired surrogates](bugs/rules/public-5-broken-text.md)
 - [public-5b, public-5c: texts that were made to share a hash were equal](bugs/rules/public-5b-texts-with-one-hash.md)
+- [public-5d: two entities whose ids were made to share a hash were one](bugs/rules/public-5d-entities-with-one-hash.md)
 - [Steps under an older plan counted as none (record-2)](bugs/rules/record-2-steps-under-an-old-plan.md)
 - [Every edit of the rules added to every checkpoint (record-6, record-6b)](bugs/rules/record-6-edits-pile-up.md)
 - [A rule could change the application (rule-changes-the-application)](bugs/rules/rule-changes-the-application.md)
@@ -851,9 +876,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
 - [CI did not run Error Prone on most modules](bugs/tests/ci-skipped-error-prone.md)
 - [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
+- [machine-holds-up-the-start: one sick machine kept a thousand waiting](bugs/tests/machine-holds-up-the-start.md)
 - [`verify` let one early gap excuse every later delay](bugs/tests/open-gap-excuses-all-delays.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
+- [Every tape began with five seconds of gaps](bugs/tests/tapes-began-with-unknown-classes.md)
 - [The verifier was widened twice with no test of its own](bugs/tests/verifier-widened-with-no-test.md)
 
 ### Upgrades
@@ -1088,6 +1115,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `crossing-old-order` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `dead-letter-names-nobody` | [saying-why](decisions/saying-why.md) |
 | `dialect-1` | [dialect-1-restart-with-children](bugs/actors/dialect-1-restart-with-children.md) |
 | `dialect-2` | [dialect-2c-specialized-kind](bugs/actors/dialect-2c-specialized-kind.md), [dialect-2-nested-kind](bugs/rules/dialect-2-nested-kind.md), [dialect-2b-local-object](bugs/rules/dialect-2b-local-object.md) |
 | `dialect-3` | [dialect-3-replaced-offer](bugs/services/dialect-3-replaced-offer.md) |
@@ -1131,6 +1159,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `fleet-successor` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
+| `full-log` | [a-full-log-drops](decisions/a-full-log-drops.md) |
 | `gale-1` | [gale-1-ended-node-still-sends](bugs/gaps/gale-1-ended-node-still-sends.md) |
 | `gale-2` | [gale-2-frozen-leader-sets-time-back](bugs/clocks/gale-2-frozen-leader-sets-time-back.md) |
 | `gale-3` | [gale-3-removed-member-undoes-verdicts](bugs/gaps/gale-3-removed-member-undoes-verdicts.md) |
@@ -1183,6 +1212,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `idiom-3` | [idiom-3-streamed-after-an-ask](bugs/services/idiom-3-streamed-after-an-ask.md) |
 | `idiom-4` | [idiom-4-last-of-a-group](bugs/services/idiom-4-last-of-a-group.md) |
+| `join-loses-its-first-source` | [joins-through-shared-state](decisions/joins-through-shared-state.md) |
 | `jolt-1` | [dated-pasts](decisions/dated-pasts.md) |
 | `jolt-2` | [dated-pasts](decisions/dated-pasts.md) |
 | `jolt-3` | [old-thread-through](bugs/gaps/old-thread-through.md) |
@@ -1263,6 +1293,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `leads-7` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md), [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
 | `leads-8` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
 | `leads-9` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
+| `left-out-callback-changes-a-verdict` | [records-only-where-order-branches](decisions/records-only-where-order-branches.md) |
+| `left-too-high` | [left-too-high](bugs/gaps/left-too-high.md) |
 | `libs-1` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md) |
 | `libs-2` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md) |
 | `libs-3` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md) |
@@ -1283,10 +1315,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `loft-2` | [loft-2-remote-miss-with-a-hashed-kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md) |
 | `loft-3` | [loft-3-deferred-event-is-an-open-write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md) |
 | `loop-completes` | [loop-completes](bugs/futures/loop-completes.md) |
+| `machine-holds-up-the-start` | [machine-holds-up-the-start](bugs/tests/machine-holds-up-the-start.md) |
 | `misspelt-class` | [misspelt-class](bugs/rules/misspelt-class.md) |
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `neap-2` | [jolt-4-hung-leader-keeps-the-lead](bugs/ledger/jolt-4-hung-leader-keeps-the-lead.md) |
+| `neap-3` | [neap-3-story-after-a-long-freeze](bugs/clocks/neap-3-story-after-a-long-freeze.md) |
 | `noted-1` | [noted-1-spools-after-a-restore](bugs/recovery/noted-1-spools-after-a-restore.md), [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `noted-2` | [noted-2-refused-reports-were-given-up](bugs/alerts/noted-2-refused-reports-were-given-up.md) |
 | `noted-3` | [noted-3-burst-never-archived](bugs/overload/noted-3-burst-never-archived.md) |
@@ -1454,13 +1489,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-46` | [page-46-blank-screens-and-lost-place](bugs/clients/page-46-blank-screens-and-lost-place.md) |
 | `page-47` | [page-47-demo-ignores-tmpdir](bugs/clients/page-47-demo-ignores-tmpdir.md) |
 | `page-48` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
+| `page-49` | [a-chain-as-a-list](decisions/a-chain-as-a-list.md) |
+| `page-50` | [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
 | `page-51` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `page-52` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `page-53` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
+| `page-leads-to-no-deploy` | [links-from-the-pager](decisions/links-from-the-pager.md), [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
 | `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
+| `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md) |
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
+| `pipeline-with-no-join-is-unchecked` | [joins-through-shared-state](decisions/joins-through-shared-state.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
 | `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |
@@ -1473,7 +1513,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `public-2` | [public-2-unrecorded-events](bugs/actors/public-2-unrecorded-events.md) |
 | `public-3` | [public-3-periodic-runs](bugs/futures/public-3-periodic-runs.md) |
 | `public-4` | [tentative-steps](decisions/tentative-steps.md) |
-| `public-5` | [public-5-broken-text](bugs/rules/public-5-broken-text.md), [public-5b-texts-with-one-hash](bugs/rules/public-5b-texts-with-one-hash.md) |
+| `public-5` | [public-5-broken-text](bugs/rules/public-5-broken-text.md), [public-5b-texts-with-one-hash](bugs/rules/public-5b-texts-with-one-hash.md), [public-5d-entities-with-one-hash](bugs/rules/public-5d-entities-with-one-hash.md) |
 | `public-6` | [public-6-throw-before-a-write](bugs/actors/public-6-throw-before-a-write.md) |
 | `public-7` | [public-7-security-manager](bugs/agent/public-7-security-manager.md) |
 | `public-8` | [collections-in-rules](decisions/collections-in-rules.md) |
@@ -1529,7 +1569,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
-| `seed-12400003313` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-12400003313` | [rare-seeds](bugs/gaps/rare-seeds.md), [saying-why](decisions/saying-why.md) |
 | `seed-12400003823` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-100000002512` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000007465` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
@@ -1540,7 +1580,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
-| `seed-150000000239` | [unrelated-rare](bugs/gaps/unrelated-rare.md) |
+| `seed-150000000239` | [rare-seeds](bugs/gaps/rare-seeds.md), [unrelated-rare](bugs/gaps/unrelated-rare.md) |
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010059722` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1551,11 +1591,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [missing-suspects](bugs/gaps/missing-suspects.md), [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-167015002547` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
-| `seed-167400004629` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-167400004629` | [rare-seeds](bugs/gaps/rare-seeds.md), [saying-why](decisions/saying-why.md) |
 | `seed-196100000184` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-5000000404528` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000501943` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000704575` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
+| `seed-7160200001662` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-7180100001391` | [count-that-waits-beside-another](bugs/rules/count-that-waits-beside-another.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
@@ -1612,6 +1653,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `strain-3` | [strain-3-races-after-a-peer](bugs/gaps/strain-3-races-after-a-peer.md) |
 | `strain-4` | [strain-4-end-within-an-outage](bugs/gaps/strain-4-end-within-an-outage.md) |
 | `strain-5` | [strain-5-old-journal-doubts-races](bugs/stores/strain-5-old-journal-doubts-races.md) |
+| `stream-ends` | [ends-of-streams](decisions/ends-of-streams.md) |
 | `stress-1` | [stress-1-room-never-came-back](bugs/overload/stress-1-room-never-came-back.md) |
 | `stress-2` | [stress-2-agents-lock-each-other-out](bugs/agent/stress-2-agents-lock-each-other-out.md) |
 | `stress-3` | [stress-3-costly-rule](bugs/overload/stress-3-costly-rule.md) |
@@ -1675,7 +1717,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `upkeep-11` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-12` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `user-2` | [saying-why](decisions/saying-why.md) |
 | `user-3` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md) |
+| `user-5` | [saying-why](decisions/saying-why.md) |
+| `user-6` | [saying-why](decisions/saying-why.md) |
 | `user-7` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `vault-1` | [vault-1-spool-command-passes-over-a-note](bugs/recovery/vault-1-spool-command-passes-over-a-note.md) |
 | `vault-2` | [vault-2-unused-declaration-ends-a-mute](bugs/upgrades/vault-2-unused-declaration-ends-a-mute.md) |
@@ -1691,7 +1736,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `verdicts-8` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-9` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-10` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
-| `waits-add-up` | [three-checks-restored](decisions/three-checks-restored.md) |
+| `waits-add-up` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `war-namesake` | [war-namesake](bugs/agent/war-namesake.md) |
 | `wary-1` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-2` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
