@@ -44,6 +44,7 @@ On a crowded machine, one run each.
 | Run | Result |
 |---|---|
 | `half-speed` at 420,000 messages a second, with 55% of a core | Every report came within 8.6 s. The slow two ended with 6 or 7 partitions each. It counted 98.5%, for [a fault of the tape](../bugs/tests/tapes-began-with-unknown-classes.md) |
+| `half-speed` at 420,000 with 60% of a core, with the last controller | 100% in time, no report after 6.3 s, and nothing under a gap. The slow two had halved their shares 4 s after they were slowed |
 | `two-killed`, steady, at 300,000 with 70% of a core, once shares no longer moved after a takeover | 100% in time, and no report after 6.7 s. The five had used about 45% of their cores, so the three were nearly full |
 | Two of five killed at 300,000, with whole cores | No gap, and no report after 4.9 s |
 | `lab/finds/overload/full-log.py` | A burst outlasted logs of 32 MB. They kept their size, skipped time had its gaps, checking caught up, and no answer was false, missed or late. 291 of 332 violations had reports |
