@@ -34,4 +34,6 @@ Mermaid draws the outline, with dashed arrows for paths. OTLP has a span for eac
 
 Pictures at 1280 by 800 of `examples/services`, and of Ditto's report of 291 events, had the trigger, the match, the fork and their lines in view. So had the line of `Receipt`.
 
+From the page's pictures alone, the model that wrote the page named the faulty line of all five programs of `lab/plants`, whose sources it had not seen.
+
 **Tests.** `web/test/chain.js` asks the browser itself what is in view, for an outline of 24 rows and 312 events. `ExportTest`.

@@ -26,6 +26,8 @@ None of the losers was built.
 | A set of nodes for each clause and partition | Node ids are never reused, so it grows with every deploy |
 | **Samples** | Each held trigger stores its node and time in one of eight places for its clause. A monitor empties them once a second, and tells the ledger of each clause and version once in 5 minutes. A sample is a fact, and a lost one only leaves "not known" |
 
+One pair of runs of the benchmark `matcher`, side by side on crowded cores, gave 315,000 events a core-second with the two stores and 307,000 without. So their cost is lost in that noise. A second pair ran out of time.
+
 Three cases would still have cleared a version wrongly. Each has a test in `VersionsTest`.
 
 - Its reports were deleted. So the held trigger must be later than the rule's latest deletion.
