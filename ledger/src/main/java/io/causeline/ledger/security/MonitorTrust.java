@@ -1,6 +1,7 @@
 package io.causeline.ledger.security;
 
 import io.causeline.wire.protocol.Credentials;
+import io.causeline.ledger.store.NativeLibraries;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.CertificateException;
@@ -14,9 +15,7 @@ import org.apache.ratis.grpc.GrpcTlsConfig;
 /** Trusts the cluster's monitors, on any host, and no one else. */
 public final class MonitorTrust extends X509ExtendedTrustManager {
   static {
-    // A resumed session would go on showing the certificate from before a renewal.
-    System.setProperty(
-        "org.apache.ratis.thirdparty.io.netty.handler.ssl.openssl.sessionCacheClient", "false");
+    NativeLibraries.resumeNoSessions();
   }
 
   private final X509TrustManager authority;

@@ -12,10 +12,19 @@ import org.rocksdb.RocksDB;
  * Unpacks RocksDB's and Netty's native code under the data folder. The system's temporary folder
  * may be mounted noexec, and would keep a copy from each process that was killed.
  */
-final class NativeLibraries {
+public final class NativeLibraries {
   private static boolean loaded;
 
   private NativeLibraries() {}
+
+  /**
+   * A resumed TLS session would go on showing the certificate from before a renewal. Netty reads
+   * this once, as its TLS code is loaded, so whatever may load that must call this first.
+   */
+  public static void resumeNoSessions() {
+    System.setProperty(
+        "org.apache.ratis.thirdparty.io.netty.handler.ssl.openssl.sessionCacheClient", "false");
+  }
 
   /** Only a process's first call counts. Any Netty that is loaded later uses the same folder. */
   static synchronized void loadFrom(Path dir) throws IOException {
@@ -33,6 +42,7 @@ final class NativeLibraries {
               .formatted(dir, e.getMessage()));
     }
     RocksDB.loadLibrary();
+    resumeNoSessions();
     // Netty unpacks these at their first use, when the folder may have been emptied.
     OpenSsl.isAvailable();
     Epoll.isAvailable();
