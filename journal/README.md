@@ -878,6 +878,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
 - [machine-holds-up-the-start: one sick machine kept a thousand waiting](bugs/tests/machine-holds-up-the-start.md)
 - [`verify` let one early gap excuse every later delay](bugs/tests/open-gap-excuses-all-delays.md)
+- [A renewal's test resumed TLS sessions](bugs/tests/renewal-resumed-a-session.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
 - [Every tape began with five seconds of gaps](bugs/tests/tapes-began-with-unknown-classes.md)
@@ -1496,7 +1497,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-53` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `page-leads-to-no-deploy` | [links-from-the-pager](decisions/links-from-the-pager.md), [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
 | `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
-| `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md) |
+| `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md) |
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
@@ -1634,6 +1635,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `skew-8` | [skew-8-story-hides-misdated-events](bugs/clocks/skew-8-story-hides-misdated-events.md) |
 | `skew-9` | [skew-9-suspended-monitors](bugs/clocks/skew-9-suspended-monitors.md) |
 | `slack-1` | [one-controller](decisions/one-controller.md) |
+| `slow-after-takeover` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md) |
 | `slow-flood` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-held` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |

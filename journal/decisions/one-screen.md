@@ -45,4 +45,8 @@ None of the 255 has more rows than before, or more lines in all. Three did at fi
 ## Whether it can be acted on
 
 `lab/plants` has five programs with a bug each. Their first reports gave every ask the line of the helper that made it, as Ditto's did, which led to [the helper's caller](source-lines.md).
+Two readers, both models that had seen nothing else, each got the five reports once. From the page, one named all five lines. From the terminal, the other named four.
+For `checkout` it named line 53, the trigger, which should wait for `Paid`. The planted line is 51, the fork, whose answer nobody waits for.
+Both found these confusing: "got this far" has no line, a time-out that caused a retry is not shown, and names such as "Orders orders" read like slips. The terminal's `20>` and `40x` have no legend, and "missing" names an event that the table shows as the match.
+
 A callback has no line. In `booking` the faulty callback shares its line with its ask, so that bug is easier to place than others of its kind would be.

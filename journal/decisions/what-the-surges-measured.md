@@ -61,3 +61,16 @@ On a crowded machine, one run each.
 1. Find out why `capacity` ends early on this commit. Bisect with a lower `TOP`.
 2. Half of a throttled monitor's time is neither linking nor judging: sockets, the ledger, disks and compilers. That part does not shrink when two die.
 3. After a takeover, searches make the dead monitors' indexes again, for as far back as the rules reach.
+
+## The tenfold burst
+
+One run of `bench/burst 10` at ef007184d, on a quiet machine of 32 cores. That has the queue and coverage, but neither shares nor the flows with no search.
+
+| What | Found |
+|---|---|
+| Violations reported in time | 15,668 of 15,684. None was false, missed or late, and the longest answer took 6.8 s |
+| Gaps | 364, over 0.1% of the triggers. The timeline shows new gaps only in its first 5 s, as for [the tape's fault](../bugs/tests/tapes-began-with-unknown-classes.md). So the script failed |
+| In the burst | 13 to 17 million messages a second, `checkedThrough` at most 6.8 s old, 11 to 21% of the cores idle, and 460 to 1,060 MB a second to disk. No sync took over 0.2 s |
+| Time | 178 s to record the tape, 172 s to start and play, and 131 s for `verify` to judge 560 million messages |
+
+Four earlier runs, two of them with `KILL=2`, were cut off at 420 s by a limit that was simply too short, and gave no figure. What they left behind filled the disk for two more.

@@ -18,3 +18,21 @@ The assumption envelope-proxy is the weakest of the ten. Its two runs look alike
 
 These changed scripts have been read by nobody but their authors: admin-8, hush-1, hush-3, chore-4, keep-3, vault-2, history-1a to -1d, clients-3, upkeep-5, upkeep-7-replaced, libs-5, oracle-1-adrift and jolt-4.
 So have `excuses` in `runner.py`, `WronglyGoneTest`, `DeadNodeSearchTest`, `SalvageTest`, `RestoreTest`, `StandInsTest`, and the verifier's stricter `late`.
+
+## A second reading, of the changes since 3b783fc42
+
+It too was by someone who made none of them, and ran nothing.
+
+| Where | What would now pass | State |
+|---|---|---|
+| `SlowMonitorsTest` | Its slowdown moved from 15 to 35 s, past the new half minute in which no share moves | The first form is back beside it, and fails: slow-after-takeover |
+| `SingleFaultsTest.gapsThatComeLongAfterwardsLieUnderTheOverdueGap` | An overdue gap that closes too early | Fixed |
+| `LateWithLittleRoomTest` | It runs with no secret for ids. With one, two of its seven cases run out of room, since its sizes suit one identity | Open. It should size itself |
+| `OldCheckpointsTest` | It runs with no secret too. One reader found that weaker, and one found the test stricter | Open |
+| `lab/check upgrade` and `pekko-upgrade` | In the load just after the upgrade, any of 17 rules with no report. Only three have a reason. The last load of the second was made twice as long after it had failed | Open |
+| The find pause-is-one-row | A count that is 1% too high, and a row for a slow search. Its kill also moved from 100 to 115 s, for no stated reason | The strict form is the open find left-too-high |
+| The audit's `one_feed` | An overdue gap that is shown out of turn, and never again in its turn | Open |
+| `Explanations` | A fork whose `parting` is in no log goes unchecked | Open |
+
+Nobody but their authors has read `OutlineAudit`, `bench/surge/goodput`'s new limit and `lab/rolling`.
+The simulation's `BACKLOG` failed for seed 1 at 81a0c9de8, by 0.1 s, and passes on later commits. No change was aimed at it, so that may be only other dice. It is of the kind of K19-600630.

@@ -1,7 +1,7 @@
 package io.causeline.ledger.security;
 
-import io.causeline.wire.protocol.Credentials;
 import io.causeline.ledger.store.NativeLibraries;
+import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.CertificateException;

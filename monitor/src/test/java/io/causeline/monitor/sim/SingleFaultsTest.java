@@ -208,6 +208,8 @@ class SingleFaultsTest {
       if (from < passed - 3 * SECOND && (before == null || gap.from().isBefore(before.from()))) {
         assertThat(overdue)
             .filteredOn(it -> Oracle.spans(it, from) && Oracle.spans(it, passed - 3 * SECOND))
+            .map(it -> world.ledger.gaps.get(it.id()))
+            .filteredOn(it -> Oracle.spans(it, from) && Oracle.spans(it, passed - 3 * SECOND))
             .flatMap(Gap::rules)
             .containsAll(gap.rules());
       }

@@ -9,8 +9,10 @@ import io.causeline.wire.Slices;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Monitors that are needed, though they are slow. */
 class SlowMonitorsTest {
@@ -28,6 +30,17 @@ class SlowMonitorsTest {
   @ParameterizedTest(name = "from monitor {0} on")
   @ValueSource(ints = {0, 3})
   void twoAtHalfSpeedGetLessAndLaterAllAgain(int first) {
+    slowTwoDown(first, 35 * SECOND);
+  }
+
+  /** No share moves for half a minute after the partitions were last dealt out for a failure. */
+  @Test
+  @ExpectedToFail(value = "slow-after-takeover", withExceptions = AssertionError.class)
+  void soDoTwoThatSlowDownSoonAfterTheStart() {
+    slowTwoDown(0, 15 * SECOND);
+  }
+
+  private void slowTwoDown(int first, long after) {
     world.monitors.forEach(SimMonitor::start);
     world.addAgent();
     world.addAgent();
@@ -38,7 +51,7 @@ class SlowMonitorsTest {
           return true;
         });
     world.monitors.forEach(it -> it.microsPerLinkedMessage = USUAL_COST);
-    pass(35 * SECOND);
+    pass(after);
     List<SimMonitor> slow = world.monitors.subList(first, first + 2);
     slow.forEach(it -> it.microsPerLinkedMessage = 2 * USUAL_COST);
     pass(60 * SECOND);
