@@ -74,3 +74,15 @@ One run of `bench/burst 10` at ef007184d, on a quiet machine of 32 cores. That h
 | Time | 178 s to record the tape, 172 s to start and play, and 131 s for `verify` to judge 560 million messages |
 
 Four earlier runs, two of them with `KILL=2`, were cut off at 420 s by a limit that was simply too short, and gave no figure. What they left behind filled the disk for two more.
+
+## A message's cost in health
+
+`bench/monitors 1500000 400 55`, with the two builds in turn on a quiet machine of 32 cores. Every run had all reports in time, and no gap.
+
+| Messages a monitor core-second | Seed 77101 | 77102 | 77103 |
+|---|---|---|---|
+| 0.7.0 | 500,735 | 582,913 | 515,491 |
+| bee295b40 | 488,384 | 508,375 | 485,449 |
+
+It is slower in each pair, by 2, 13 and 6%. The runs are short, and the two scripts choose their last seconds a little differently.
+Sockets, the compilers and the threads under "other" took more, while linking and judging took about as much. That is too little to explain why `capacity` ends early.
