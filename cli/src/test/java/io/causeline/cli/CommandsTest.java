@@ -3,6 +3,12 @@ package io.causeline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.cli.cluster.Authority;
+import io.causeline.cli.cluster.LocalCluster;
+import io.causeline.cli.cluster.RoleFolder;
+import io.causeline.cli.reports.ReportText;
+import io.causeline.cli.rules.CatalogCommand;
+import io.causeline.cli.terminal.Exit;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;

@@ -2,6 +2,7 @@ package io.causeline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.cli.cluster.Ports;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

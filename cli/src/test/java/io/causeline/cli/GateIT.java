@@ -2,6 +2,8 @@ package io.causeline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.cli.cluster.Home;
+import io.causeline.cli.terminal.Exit;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,6 +2,7 @@ package io.causeline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.cli.cluster.Home;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,9 @@ package io.causeline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.cli.cluster.Home;
+import io.causeline.cli.cluster.LocalCluster;
+import io.causeline.cli.cluster.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

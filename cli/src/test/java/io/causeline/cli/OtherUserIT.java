@@ -2,6 +2,10 @@ package io.causeline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.cli.cluster.Home;
+import io.causeline.cli.cluster.LocalCluster;
+import io.causeline.cli.cluster.Ports;
+import io.causeline.cli.cluster.Processes;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.wire.protocol.LocalUser;
 import java.io.IOException;

@@ -3,6 +3,9 @@ package io.causeline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.Status;
+import io.causeline.cli.gate.GateResult;
+import io.causeline.cli.gate.GateWait;
+import io.causeline.cli.operate.StatusText;
 import io.causeline.report.Json;
 import java.io.IOException;
 import java.time.Duration;

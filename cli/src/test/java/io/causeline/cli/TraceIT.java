@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.api.ApiClient;
+import io.causeline.cli.cluster.Clients;
+import io.causeline.cli.cluster.LocalCluster;
+import io.causeline.cli.cluster.Processes;
+import io.causeline.cli.terminal.Exit;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Story;

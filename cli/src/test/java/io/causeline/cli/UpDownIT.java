@@ -3,6 +3,7 @@ package io.causeline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
+import io.causeline.cli.cluster.LocalCluster;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;

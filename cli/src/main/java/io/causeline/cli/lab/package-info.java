@@ -1,0 +1,2 @@
+/** The commands that test Causeline itself. */
+package io.causeline.cli.lab;
