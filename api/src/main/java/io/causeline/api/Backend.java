@@ -23,6 +23,9 @@ public interface Backend {
   /** This monitor's view. It answers at once, even with no majority. */
   Status status();
 
+  /** Where this monitor's time has gone, as text for {@code bench/phases}. */
+  String phases(long from);
+
   /**
    * The parts of the overdue gap that a reader at this position of the feed must get at once,
    * though the ledger may not have stored them yet. It does not wait.

@@ -44,6 +44,7 @@ final class KnownParameters {
           List.of(
               "key", "field", "actor", "since", "from", "to", "why", "after", "limit", "page",
               "job", "outline");
+      case "phases" -> List.of("from");
       case "sets" -> List.of("cleared");
       case "sets/{set}" -> List.of("version", "restartOthers");
       case "rules", "rules/clear", "sets/{set}/clear", "sets/{set}/revert" ->

@@ -82,6 +82,7 @@ final class ReadRoutes {
     routes.get(PageFailover.PROBE, pages::answerProbe);
     // A story takes turns of its own, and holds none while it waits for the other monitors.
     routes.get(StoryParameters.PATH, this::story);
+    routes.get("/api/v1/phases", turns.inTurn(this::phases));
     routes.get("/api/v1/retention", this::retention);
     routes.get("/api/v1/coverage", this::coverage);
     // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
@@ -100,6 +101,11 @@ final class ReadRoutes {
       status.put("lineage", Feed.lineageOf(view)).put("position", view.sequence());
     }
     http.json(status);
+  }
+
+  private void phases(Context http) {
+    long from = Query.number("from", Query.text(http, "from"), 0, 0, Long.MAX_VALUE);
+    http.result(backend.phases(from));
   }
 
   /** Any read of the archive waits until this monitor is current, or says why it is not. */

@@ -86,6 +86,11 @@ final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
+  public String phases(long from) {
+    return "next " + from + " 0\n";
+  }
+
+  @Override
   public Status status() {
     var rule =
         new Status.Rule(

@@ -133,7 +133,8 @@ public final class Monitor implements AutoCloseable {
             clock,
             () -> stages().status(),
             view -> stages().overdue(view),
-            (query, job) -> stages().story(query, job));
+            (query, job) -> stages().story(query, job),
+            from -> stages().phases(from));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +32,16 @@ final class MonitorBackend implements Backend {
   private final Supplier<Status> status;
   private final Function<View, ShownOverdue> overdue;
   private final BiFunction<StoryQuery, @Nullable String, Story> stories;
+  private final LongFunction<String> phases;
 
   MonitorBackend(
       Ledger ledger,
       ClusterClock clock,
       Supplier<Status> status,
       Function<View, ShownOverdue> overdue,
-      BiFunction<StoryQuery, @Nullable String, Story> stories) {
+      BiFunction<StoryQuery, @Nullable String, Story> stories,
+      LongFunction<String> phases) {
+    this.phases = phases;
     this.stories = stories;
     this.ledger = ledger;
     sets = new SetEditor(ledger);
@@ -54,6 +58,11 @@ final class MonitorBackend implements Backend {
   @Override
   public Status status() {
     return status.get();
+  }
+
+  @Override
+  public String phases(long from) {
+    return phases.apply(from);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.causeline.monitor;
 
 import io.causeline.api.Status;
+import io.causeline.engine.host.Phase;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.ledger.security.RenewedCredentials;
@@ -21,6 +22,7 @@ import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ final class RunningStages implements AutoCloseable {
   private final Stages stages;
   private final StatusPage statusPage;
   private final Stories stories;
+  private final AtomicLongArray bytesSent = new AtomicLongArray(Topic.values().length);
   private Runnable leave = () -> {};
 
   RunningStages(
@@ -104,6 +107,7 @@ final class RunningStages implements AutoCloseable {
           });
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);
+      opened.push(ledger.onChange(this::notePhases)::run);
       leave = stages.runaways::leave;
       Gauges gauges = Gauges.ofThisProcess(stages.heap);
       workers.loop("lookout").start(() -> stages.lookout.look(gauges));
@@ -136,6 +140,24 @@ final class RunningStages implements AutoCloseable {
 
   Status status() {
     return statusPage.status();
+  }
+
+  /** The ends of phases from this number on, and what has been spent so far. */
+  String phases(long from) {
+    long now = stages.around.clock().now();
+    var out = new StringBuilder("now " + now + "\nmessages " + stages.messages() + "\n");
+    SpentTime.write(out);
+    workers.writeTurns(out);
+    for (Topic topic : Topic.values()) {
+      out.append("sent " + topic + " " + bytesSent.get(topic.ordinal()) + "\n");
+    }
+    counters.phases().write(from, now, out);
+    return out.toString();
+  }
+
+  private void notePhases(View view) {
+    counters.phases().note(Phase.LEDGER_PASSED, 0, view.rosterTime());
+    counters.phases().note(Phase.COVERED, 0, view.overallCheckedThrough());
   }
 
   @Override
@@ -196,10 +218,11 @@ final class RunningStages implements AutoCloseable {
     };
   }
 
-  private static PeerLinks links(PeerNetwork network) {
+  private PeerLinks links(PeerNetwork network) {
     return new PeerLinks() {
       @Override
       public void send(String peer, Topic topic, byte[] body) {
+        bytesSent.addAndGet(topic.ordinal(), body.length);
         network.send(peer, topic.type(), body, timing(topic));
       }
 

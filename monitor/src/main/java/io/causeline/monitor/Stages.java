@@ -2,6 +2,7 @@ package io.causeline.monitor;
 
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
+import io.causeline.engine.host.Phase;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
@@ -356,6 +357,9 @@ public final class Stages {
     boolean own = assignment.ofSlice(header.slice()).equals(around.peers().self());
     long rosterTime = around.ledger().view().rosterTime();
     boolean held = store.add(header, batch, own);
+    if (held) {
+      around.counters().phases().noteSlice(Phase.HELD, header.node(), header.slice());
+    }
     if (store.hasBacklog()) {
       storeLoop.wake();
     }
@@ -375,6 +379,7 @@ public final class Stages {
   private EngineConfig engineConfig(boolean forKeys) {
     EngineConfig config = machine.engineConfig(forKeys, lookout);
     config.heap = heap;
+    config.onPhase = around.counters().phases()::noteSlice;
     return config;
   }
 

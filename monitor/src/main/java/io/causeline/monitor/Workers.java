@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,7 @@ final class Workers implements AutoCloseable {
   private final ProcessorTime judging = new ProcessorTime();
   private final List<ExecutorService> pools = new ArrayList<>();
   private final List<Thread> loops = new ArrayList<>();
+  private final Map<String, BusyTime> busyByLoop = new ConcurrentHashMap<>();
   private volatile boolean closed;
   private volatile boolean priorityIsLow;
 
@@ -81,6 +83,11 @@ final class Workers implements AutoCloseable {
     return judging.micros();
   }
 
+  /** A line for each loop, with the time that its turns have taken, running or blocked. */
+  void writeTurns(StringBuilder out) {
+    busyByLoop.forEach((name, busy) -> out.append("turns " + name + " " + busy.micros() + "\n"));
+  }
+
   void lowerPriority(boolean lower) {
     priorityIsLow = lower;
   }
@@ -110,6 +117,7 @@ final class Workers implements AutoCloseable {
 
     Turns(String name) {
       this.name = name;
+      busyByLoop.put(name, busy);
       lowered = LOWERED.containsKey(name) ? loweredPool(name) : null;
     }
 

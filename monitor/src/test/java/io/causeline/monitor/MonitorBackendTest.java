@@ -38,7 +38,8 @@ class MonitorBackendTest {
               new ClusterClock(System::nanoTime),
               Assertions::fail,
               view -> Assertions.fail(),
-              (query, job) -> Assertions.fail());
+              (query, job) -> Assertions.fail(),
+              from -> Assertions.fail());
       var withoutClauses = new StoredRules.Definition(rule.name(), rule.fingerprint());
       ledger.applyRules(WithMonitors.RULES, List.of(withoutClauses)).get();
       int off = backend.switchRule(rule.name(), false, ledger).get().version();

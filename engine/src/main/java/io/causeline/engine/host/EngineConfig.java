@@ -96,6 +96,9 @@ public final class EngineConfig {
   /** Hears the rule and the time of each trigger that is given up. A gap may span others too. */
   public ObjLongConsumer<String> onUnchecked = (rule, clock) -> {};
 
+  /** Hears, on any thread, that a phase has ended for a slice. */
+  public ObjLongConsumer<Phase> onPhase = (phase, slice) -> {};
+
   /** Lowers the limits on the heap while too many of them are reached at once. */
   public HeapPool heap = HeapPool.unlimited();
 

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,7 @@ final class FindingsQueue {
   private final Queue<Write> writes = new ArrayDeque<>();
   private final Queue<Stored> latelyStored = new ArrayDeque<>();
   private Series series = new Series();
+  private LongConsumer onStored = settledAt -> {};
 
   /** The unsent gaps are right while {@code checkedThrough} has not gone beyond this. */
   private long goodThrough = Long.MAX_VALUE;
@@ -115,6 +118,11 @@ final class FindingsQueue {
   FindingsQueue(Ledger ledger, HeapPool.Share share) {
     this.ledger = ledger;
     this.share = share;
+  }
+
+  /** Sets what hears, on any thread, when each report was settled that has just been stored. */
+  void onStored(LongConsumer action) {
+    onStored = action;
   }
 
   /** {@code told} is the {@code checkedThrough} that their gaps were held against. */
@@ -234,7 +242,11 @@ final class FindingsQueue {
       return;
     }
     long good = goodThrough;
-    writes.add(new Write(ledger.submit(takeAll(), series, good), series, now, unsentBytes));
+    long[] settled =
+        reports.values().stream().mapToLong(it -> Times.micros(it.settledAt())).toArray();
+    CompletableFuture<Void> done = ledger.submit(takeAll(), series, good);
+    var unused = done.thenRun(() -> LongStream.of(settled).forEach(onStored));
+    writes.add(new Write(done, series, now, unsentBytes));
     sentBytes += unsentBytes;
     unsentBytes = 0;
     writtenAt = now;

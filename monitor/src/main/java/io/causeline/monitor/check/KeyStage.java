@@ -1,6 +1,7 @@
 package io.causeline.monitor.check;
 
 import io.causeline.engine.host.HeapPool;
+import io.causeline.engine.host.Phase;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
@@ -12,10 +13,12 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.PhaseLog;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCost;
+import io.causeline.report.Times;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +103,8 @@ public final class KeyStage {
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(queues.apply(HeapPool.Use.MAIL_FOR_KEYS));
     findingsQueue = new FindingsQueue(around.ledger(), queues.apply(HeapPool.Use.FINDINGS));
+    findingsQueue.onStored(
+        settled -> around.counters().phases().note(Phase.REPORT_STORED, 0, settled));
 
     var suspects = new StoredSuspects(around.ledger(), ledgerReader);
     partitions =
@@ -226,6 +231,7 @@ public final class KeyStage {
       Findings findings = engine.tick(situation);
       findingsQueue.add(findings, around.ledger().view().promisedThrough());
 
+      notePhases(findings, engine.frontier());
       partitions.checkpoint(engine, now, idle, loadPercent.getAsInt());
       findingsQueue.follow(now, view.overallCheckedThrough());
     }
@@ -254,6 +260,17 @@ public final class KeyStage {
       addCosts(engine.takeCosts(now), view);
     }
     return assigned.isOf(view) && engine.hasWork();
+  }
+
+  private void notePhases(Findings findings, long frontier) {
+    PhaseLog phases = around.counters().phases();
+    if (frontier != judging.frontier()) {
+      phases.note(Phase.TAKEN, 0, frontier);
+    }
+    findings.checkedThrough().forEach((at, time) -> phases.note(Phase.JUDGED, at, time));
+    findings
+        .reports()
+        .forEach(it -> phases.note(Phase.REPORT_MADE, 0, Times.micros(it.settledAt())));
   }
 
   private void addCosts(Map<String, RuleCost> since, View view) {

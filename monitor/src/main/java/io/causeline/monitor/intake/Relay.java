@@ -1,6 +1,7 @@
 package io.causeline.monitor.intake;
 
 import io.causeline.engine.host.HeapPool;
+import io.causeline.engine.host.Phase;
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
@@ -220,6 +221,7 @@ public final class Relay {
     if (byKey.putIfAbsent(key(header), piece) == null) {
       byNode.computeIfAbsent(header.node(), unused -> new ArrayDeque<>()).add(piece);
       bytes += batch.length + OVERHEAD_BYTES;
+      around.counters().phases().noteSlice(Phase.ARRIVED, header.node(), header.slice());
       send(piece, around.monotonic().getAsLong());
     }
   }

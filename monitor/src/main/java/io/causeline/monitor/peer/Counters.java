@@ -38,6 +38,7 @@ public final class Counters {
   }
 
   private final Map<Count, AtomicLong> counts = new EnumMap<>(Count.class);
+  private final PhaseLog phases = new PhaseLog();
   private final Runnable halt;
 
   public Counters() {
@@ -51,6 +52,10 @@ public final class Counters {
     for (Count count : Count.values()) {
       counts.put(count, new AtomicLong());
     }
+  }
+
+  public PhaseLog phases() {
+    return phases;
   }
 
   public long add(Count count) {
