@@ -51,7 +51,7 @@ public final class PhaseLog {
     synchronized (this) {
       end = count;
     }
-    long lost = Math.max(0, end - ENTRIES - from);
+    long lost = Math.max(from, end - ENTRIES) - from;
     for (long number = from + lost; number < end; number++) {
       lost += writeEntry(number, clusterNow, nanos, out) ? 0 : 1;
     }
