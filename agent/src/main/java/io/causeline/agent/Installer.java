@@ -17,7 +17,7 @@ import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.recorder.fields.Modules;
 import io.causeline.recorder.launch.ShipperKeeper;
 import io.causeline.wire.CapturePlan;
-import io.causeline.wire.GateRoll;
+import io.causeline.wire.gate.GateRoll;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles;

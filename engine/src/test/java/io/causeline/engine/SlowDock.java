@@ -10,12 +10,12 @@ import static java.time.Duration.ofSeconds;
 
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
-import io.causeline.wire.Actor;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchWriter;
 import java.util.List;
 
 /** A shop and a dock with a slow handler. Their records are written by hand, all of shipment 7. */

@@ -74,7 +74,10 @@ public class ActorState {
   public long clock;
   public long latest = Stamp.NONE;
 
-  /** Its {@linkplain io.causeline.wire.BatchWriter#news news}, unless its own clock is earlier. */
+  /**
+   * Its {@linkplain io.causeline.wire.batch.BatchWriter#news news}, unless its own clock is
+   * earlier.
+   */
   private long heard = HEARD_NOW;
 
   /** Its latest mark of a write to a journal, and the record that had begun that write's step. */

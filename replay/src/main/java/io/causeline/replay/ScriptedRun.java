@@ -1,8 +1,6 @@
 package io.causeline.replay;
 
-import io.causeline.wire.Actor;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
@@ -14,6 +12,8 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchWriter;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;

@@ -42,7 +42,7 @@ public record BatchHeader(
   private static final int FORMAT_WITH_PEERS = 6;
 
   /**
-   * Archives hold batches of this format too. Only their records differ: see {@link RowBatches}.
+   * Archives hold batches of this format too. Only their records differ: see {@code RowBatches}.
    */
   private static final int FORMAT_VERSION_MIN = 2;
 
@@ -72,11 +72,11 @@ public record BatchHeader(
     return with(watermark, micros, notices);
   }
 
-  BatchHeader withWatermark(long time) {
+  public BatchHeader withWatermark(long time) {
     return with(time, clockErrorMicros, notices);
   }
 
-  BatchHeader withNotice(Notice more) {
+  public BatchHeader withNotice(Notice more) {
     return with(
         watermark, clockErrorMicros, Stream.concat(notices.stream(), Stream.of(more)).toList());
   }
@@ -113,11 +113,11 @@ public record BatchHeader(
     return read(new ByteReader(batch));
   }
 
-  static boolean isInRows(byte[] batch) {
+  public static boolean isInRows(byte[] batch) {
     return batch.length > 0 && batch[0] >= FORMAT_VERSION_MIN && batch[0] < FORMAT_VERSION;
   }
 
-  static BatchHeader read(ByteReader in) {
+  public static BatchHeader read(ByteReader in) {
     if (in.remaining() > BATCH_BYTES_MAX) {
       throw new WireException("a batch may have at most " + BATCH_BYTES_MAX + " bytes");
     }
@@ -161,7 +161,7 @@ public record BatchHeader(
     return Stamp.clock(Stamp.tick(micros, 0)) == micros;
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     boolean namesPeers =
         !notices.isEmpty() && notices.stream().anyMatch(Notice.Peer.class::isInstance);
     out.int8(namesPeers ? FORMAT_WITH_PEERS : FORMAT_VERSION);

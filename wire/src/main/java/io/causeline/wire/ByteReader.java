@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /** Reads what {@link ByteWriter} wrote. Any bad input throws {@link WireException}. */
 public final class ByteReader {
-  static final VarHandle WORDS =
+  public static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes;

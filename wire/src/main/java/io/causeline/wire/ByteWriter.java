@@ -54,12 +54,12 @@ public final class ByteWriter {
   }
 
   /** The array, with room for so many more bytes. Call {@link #skip} for those that were put. */
-  byte[] room(int more) {
+  public byte[] room(int more) {
     reserve(more);
     return bytes;
   }
 
-  void skip(int count) {
+  public void skip(int count) {
     size += count;
   }
 

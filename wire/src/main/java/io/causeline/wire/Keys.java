@@ -46,7 +46,7 @@ public final class Keys {
   }
 
   /** The code of the text with these characters. */
-  static long codeOfAscii(byte[] bytes, int from, int length) {
+  public static long codeOfAscii(byte[] bytes, int from, int length) {
     long hash = 1;
     for (int i = 0; i < length; i++) {
       hash = withLetter(hash, bytes[from + i], i);

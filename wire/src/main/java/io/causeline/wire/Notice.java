@@ -117,7 +117,7 @@ public sealed interface Notice {
   record OldCauses(long record, long clock) implements Notice {
     public static final long AGE_MICROS = 5_000_000;
 
-    OldCauses and(OldCauses other) {
+    public OldCauses and(OldCauses other) {
       return new OldCauses(Math.max(record, other.record), Math.max(clock, other.clock));
     }
   }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * Gives types to what batches of formats 2 and 3 say only in words. Those words are fixed for ever,
  * so they are spelled out here, whatever today's agents say.
  */
-final class OldFormats {
+public final class OldFormats {
   private static final List<String> OF_JOURNAL = List.of("state", "writer", "age");
   private static final Map<Shape, Mark> MARKS =
       Map.of(
@@ -35,7 +35,7 @@ final class OldFormats {
   /**
    * Before format 5, agents left out a path into a collection as if the class had no such field.
    */
-  static Shape withoutCollections(Shape shape) {
+  public static Shape withoutCollections(Shape shape) {
     if (shape.types().isEmpty()) {
       return shape;
     }

@@ -16,10 +16,10 @@ import java.util.List;
  *     all that it may turn out to be, and each record gets a {@link RecordKind#CONFIRMED} later
  * @param followsNoRead for a thread: no crossing was read on this strand so far, nor on the
  *     threads' strands that set it up. False where the agent cannot say so
- * @param idSecret what its cluster's {@link IdCodes} are made with; 0 in a scripted run or an
+ * @param idSecret what its cluster's {@code IdCodes} are made with; 0 in a scripted run or an
  *     archive that has none
  * @param under for a descendant of a sharded entity, that entity's type; otherwise empty. Each such
- *     actor has an {@link Actor#ancestry}. No rule goes by either
+ *     actor has an {@code Actor.ancestry}. No rule goes by either
  */
 public record Role(
     String kind,
@@ -225,7 +225,7 @@ public record Role(
     /** A stream's interpreter: what causes its sends is unknown. */
     OPAQUE,
     THREAD,
-    /** An unsharded persistent actor: one across incarnations, known by {@link Actor#identity}. */
+    /** An unsharded persistent actor: one across incarnations, known by {@code Actor.identity}. */
     PERSISTENT,
     /**
      * One of the framework's actors that is transport. Every {@code through} passes its answers.

@@ -33,12 +33,12 @@ public final class SecretCodes {
     return of(out.bytes(), 0, out.size());
   }
 
-  long ofWhole(long whole) {
+  public long ofWhole(long whole) {
     return step(step(WHOLE, point, whole >>> Integer.SIZE), point, whole & 0xFFFFFFFFL);
   }
 
   /** For a value that is no whole number, as {@link Values} writes it. */
-  long of(byte[] bytes, int from, int to) {
+  public long of(byte[] bytes, int from, int to) {
     long code = (long) to - from;
     int at = from;
     for (; to - at > STEP_BYTES; at += STEP_BYTES) {

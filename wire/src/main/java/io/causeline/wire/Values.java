@@ -271,13 +271,13 @@ public final class Values {
   }
 
   /** Reads the start of a value, and returns it if it is a whole number of up to 63 bits. */
-  static long readWhole(ByteReader in, long otherwise) {
+  public static long readWhole(ByteReader in, long otherwise) {
     long tag = in.varint();
     return (tag & 1) == 0 ? whole(tag) : otherwise;
   }
 
   /** Reads the start of a value. If it is a text, returns how many bytes follow; otherwise -1. */
-  static int enterText(ByteReader in) {
+  public static int enterText(ByteReader in) {
     return in.varint() == TEXT ? in.count() : -1;
   }
 
@@ -295,11 +295,11 @@ public final class Values {
     return all >= 0 && !mayBeNumber;
   }
 
-  static boolean beginsText(byte first) {
+  public static boolean beginsText(byte first) {
     return first == TEXT;
   }
 
-  static boolean beginsElements(byte first) {
+  public static boolean beginsElements(byte first) {
     return first == ELEMENTS;
   }
 

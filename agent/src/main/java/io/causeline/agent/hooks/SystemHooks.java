@@ -18,7 +18,7 @@ import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.Privileged;
 import io.causeline.recorder.launch.Departure;
 import io.causeline.recorder.launch.OwnProcess;
-import io.causeline.wire.GateRoll;
+import io.causeline.wire.gate.GateRoll;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Privileged;
-import io.causeline.wire.GateRoll;
-import io.causeline.wire.TestEnd;
-import io.causeline.wire.TestName;
+import io.causeline.wire.gate.GateRoll;
+import io.causeline.wire.gate.TestEnd;
+import io.causeline.wire.gate.TestName;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.net.URLDecoder;

@@ -1,11 +1,11 @@
 package io.causeline.bench.engine;
 
-import io.causeline.wire.Actor;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

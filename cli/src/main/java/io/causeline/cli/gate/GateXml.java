@@ -4,7 +4,7 @@ import io.causeline.api.Status;
 import io.causeline.cli.gate.GateViolations.Culprit;
 import io.causeline.cli.gate.GateViolations.Tally;
 import io.causeline.cli.reports.ReportText;
-import io.causeline.wire.TestName;
+import io.causeline.wire.gate.TestName;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.causeline.cli.gate;
 
 import io.causeline.cli.cluster.AgentFlag;
 import io.causeline.cli.cluster.Home;
-import io.causeline.wire.GateRoll;
-import io.causeline.wire.TestEnd;
+import io.causeline.wire.gate.GateRoll;
+import io.causeline.wire.gate.TestEnd;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -8,9 +8,9 @@ import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.state.SteppedActors;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.Definitions;
 import io.causeline.wire.Keys;
 import io.causeline.wire.WireException;
+import io.causeline.wire.batch.Definitions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

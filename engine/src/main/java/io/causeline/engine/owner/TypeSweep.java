@@ -4,7 +4,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.state.RowSurvey;
-import io.causeline.wire.Definitions;
+import io.causeline.wire.batch.Definitions;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;

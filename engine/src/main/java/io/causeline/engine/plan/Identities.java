@@ -3,8 +3,8 @@ package io.causeline.engine.plan;
 import io.causeline.wire.Homes;
 
 /**
- * The identity of an entity or a persistent actor is a {@linkplain io.causeline.wire.IdCodes secret
- * code} of its name, with its {@linkplain Homes home} in the low bits.
+ * The identity of an entity or a persistent actor is a {@linkplain io.causeline.wire.batch.IdCodes
+ * secret code} of its name, with its {@linkplain Homes home} in the low bits.
  *
  * <p>One actor system runs one incarnation at a time. So records with equal identities on one node
  * are in one order, and for all others a name proves nothing: those that are equal but for the

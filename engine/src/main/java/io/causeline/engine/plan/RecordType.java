@@ -2,12 +2,12 @@ package io.causeline.engine.plan;
 
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import io.causeline.wire.batch.IdCodes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.causeline.engine.plan;
 
-import io.causeline.wire.Definitions;
-import io.causeline.wire.IdCodes;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.WireException;
+import io.causeline.wire.batch.Definitions;
+import io.causeline.wire.batch.IdCodes;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -6,7 +6,7 @@ import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Slot;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.Definitions;
+import io.causeline.wire.batch.Definitions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;

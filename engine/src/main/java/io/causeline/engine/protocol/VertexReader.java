@@ -2,9 +2,9 @@ package io.causeline.engine.protocol;
 
 import io.causeline.engine.plan.RecordType;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.Definitions;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
+import io.causeline.wire.batch.Definitions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

@@ -11,7 +11,7 @@ import io.causeline.engine.protocol.VertexReader;
 import io.causeline.engine.story.Respondent.Subject;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.Definitions;
+import io.causeline.wire.batch.Definitions;
 import java.util.List;
 import java.util.Objects;
 

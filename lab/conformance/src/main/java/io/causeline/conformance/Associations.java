@@ -1,10 +1,10 @@
 package io.causeline.conformance;
 
 import io.causeline.conformance.Recording.Entry;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.BatchWriter;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Works out {@linkplain io.causeline.wire.BatchWriter#news news} from a recording's links. Faults
- * change clocks and drop records, so what the recorder said cannot be passed on.
+ * Works out {@linkplain io.causeline.wire.batch.BatchWriter#news news} from a recording's links.
+ * Faults change clocks and drop records, so what the recorder said cannot be passed on.
  */
 final class News {
   private final Recording recording;

@@ -1,12 +1,12 @@
 package io.causeline.conformance;
 
 import io.causeline.conformance.Recording.Entry;
-import io.causeline.wire.Actor;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,10 +1,6 @@
 package io.causeline.simulator;
 
-import io.causeline.wire.Actor;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.BatchReader;
-import io.causeline.wire.BatchWriter;
-import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Mark;
 import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
@@ -12,6 +8,10 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchReader;
+import io.causeline.wire.batch.BatchWriter;
+import io.causeline.wire.batch.FinishedBatch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

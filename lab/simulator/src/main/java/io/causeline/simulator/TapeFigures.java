@@ -1,10 +1,10 @@
 package io.causeline.simulator;
 
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.BatchReader;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.BatchReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.causeline.simulator;
 
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Slices;
+import io.causeline.wire.batch.BatchWriter;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.ledger.Lineage;
 import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
-import io.causeline.wire.Actor;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

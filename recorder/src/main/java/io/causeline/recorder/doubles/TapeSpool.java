@@ -2,7 +2,7 @@ package io.causeline.recorder.doubles;
 
 import io.causeline.recorder.shipper.spool.Batches;
 import io.causeline.recorder.shipper.spool.Spool;
-import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.batch.FinishedBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.causeline.recorder.doubles;
 
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.BatchReader;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import io.causeline.wire.batch.BatchReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * If the record is dated, the last word of its overflow is the clock of its cause, or its actor's
- * {@linkplain io.causeline.wire.BatchWriter#news news}, negated.
+ * {@linkplain io.causeline.wire.batch.BatchWriter#news news}, negated.
  */
 public final class Ring {
   /** What {@link #write} returns when there is no room. */

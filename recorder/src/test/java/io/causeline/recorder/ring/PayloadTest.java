@@ -2,14 +2,14 @@ package io.causeline.recorder.ring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.wire.Actor;
-import io.causeline.wire.BatchReader;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchReader;
+import io.causeline.wire.batch.BatchWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DayOfWeek;

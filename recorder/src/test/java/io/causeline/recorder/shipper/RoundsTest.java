@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.spool.Spool;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Slices;
+import io.causeline.wire.batch.BatchWriter;
 import io.causeline.wire.protocol.AgentMessage;
 import org.junit.jupiter.api.Test;
 

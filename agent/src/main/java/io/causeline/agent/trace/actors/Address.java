@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Reflect;
-import io.causeline.wire.IdCodes;
 import io.causeline.wire.Keys;
+import io.causeline.wire.batch.IdCodes;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**

@@ -2,10 +2,10 @@ package io.causeline.engine.slice.link;
 
 import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.wire.BatchValues;
 import io.causeline.wire.Keys;
 import io.causeline.wire.SecretCodes;
 import io.causeline.wire.Slices;
+import io.causeline.wire.batch.BatchValues;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -11,7 +11,7 @@ import io.causeline.engine.slice.link.PieceTable;
 import io.causeline.engine.slice.link.RecordFinder;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.batch.FinishedBatch;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,7 +4,7 @@ import io.causeline.engine.archive.Archive;
 import io.causeline.engine.slice.link.PieceDirectory;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.batch.FinishedBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

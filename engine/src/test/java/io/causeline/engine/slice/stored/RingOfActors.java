@@ -1,13 +1,13 @@
 package io.causeline.engine.slice.stored;
 
 import io.causeline.engine.pieces.Piece;
-import io.causeline.wire.Actor;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchWriter;
 import java.util.ArrayList;
 import java.util.List;
 

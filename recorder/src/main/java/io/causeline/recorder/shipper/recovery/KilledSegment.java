@@ -14,7 +14,7 @@ import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.spool.SavedBatches;
 import io.causeline.recorder.shipper.spool.SavedNode;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.batch.FinishedBatch;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -9,7 +9,7 @@ import io.causeline.recorder.shipper.spool.Label;
 import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.SpoolFile;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.batch.FinishedBatch;
 import io.causeline.wire.protocol.AgentMessages;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;

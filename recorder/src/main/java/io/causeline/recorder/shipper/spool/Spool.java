@@ -2,8 +2,8 @@ package io.causeline.recorder.shipper.spool;
 
 import io.causeline.recorder.shipper.clock.Hindsight;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Notice;
+import io.causeline.wire.batch.FinishedBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;

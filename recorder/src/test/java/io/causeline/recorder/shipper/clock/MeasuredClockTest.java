@@ -8,7 +8,7 @@ import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
-import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.batch.FinishedBatch;
 import io.causeline.wire.protocol.AgentMessage;
 import java.util.ArrayList;
 import java.util.List;

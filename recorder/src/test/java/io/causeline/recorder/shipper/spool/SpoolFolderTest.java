@@ -7,7 +7,7 @@ import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.recovery.LeftSpool;
-import io.causeline.wire.BatchWriter;
+import io.causeline.wire.batch.BatchWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
 import java.util.Arrays;
 

@@ -1,5 +1,10 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Values;
+import io.causeline.wire.WireException;
 import java.util.Arrays;
 
 /** A text with holes for hexadecimal digits, as {@link ValueWriter} makes it. */

@@ -1,5 +1,6 @@
-package io.causeline.wire;
+package io.causeline.wire.gate;
 
+import io.causeline.wire.Values;
 import org.jspecify.annotations.Nullable;
 
 /**

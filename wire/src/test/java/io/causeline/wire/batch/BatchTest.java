@@ -1,8 +1,20 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.LossCause;
+import io.causeline.wire.Mark;
+import io.causeline.wire.Notice;
+import io.causeline.wire.OldFormats;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.WireException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;

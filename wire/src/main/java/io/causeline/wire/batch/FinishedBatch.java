@@ -1,5 +1,10 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Notice;
+import io.causeline.wire.WireException;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 

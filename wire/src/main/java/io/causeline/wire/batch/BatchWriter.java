@@ -1,5 +1,14 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Notice;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

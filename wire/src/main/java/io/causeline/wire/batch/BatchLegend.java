@@ -1,5 +1,10 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.WireException;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.zip.DataFormatException;

@@ -1,5 +1,7 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import java.util.Arrays;
 
 /**

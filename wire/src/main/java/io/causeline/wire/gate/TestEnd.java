@@ -1,4 +1,4 @@
-package io.causeline.wire;
+package io.causeline.wire.gate;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

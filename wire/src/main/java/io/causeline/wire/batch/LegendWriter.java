@@ -1,5 +1,8 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;

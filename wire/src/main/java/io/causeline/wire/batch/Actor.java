@@ -1,4 +1,6 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
+
+import io.causeline.wire.Values;
 
 /** One incarnation of an actor, or a thread, as one {@link BatchWriter} knows it. */
 public class Actor {

@@ -1,9 +1,11 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
 import static io.causeline.wire.Values.InWords.TEXT_START_BYTES;
 
+import io.causeline.wire.ByteWriter;
+
 /**
- * One of a batch's templates, laid out as a {@link Values.InWords} text is. A further text that
+ * One of a batch's templates, laid out as a {@code Values.InWords} text is. A further text that
  * fits it is then compared a word at a time, and only its digits are read one by one.
  */
 final class Mould {

@@ -1,4 +1,4 @@
-package io.causeline.wire;
+package io.causeline.wire.gate;
 
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,8 +1,17 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import io.causeline.wire.WireException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;

@@ -1,5 +1,11 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

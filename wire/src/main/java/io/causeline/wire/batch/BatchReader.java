@@ -1,8 +1,15 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
-import static io.causeline.wire.Form.bit;
-import static io.causeline.wire.Form.mask;
+import static io.causeline.wire.batch.Form.bit;
+import static io.causeline.wire.batch.Form.mask;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.WireException;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +89,7 @@ public final class BatchReader {
   }
 
   /**
-   * Whether an id, a field or an element of a batch has this {@link Keys#code}. It decodes no
+   * Whether an id, a field or an element of a batch has this {@code Keys.code}. It decodes no
    * record, and so takes a fraction of the time of {@link #open}, whose results it spoils.
    */
   public boolean holds(byte[] batch, long code) {

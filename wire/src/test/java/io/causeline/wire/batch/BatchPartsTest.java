@@ -1,7 +1,16 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

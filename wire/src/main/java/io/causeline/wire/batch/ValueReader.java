@@ -1,5 +1,11 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Values;
+import io.causeline.wire.WireException;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,4 +1,15 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
+
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.OldFormats;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import io.causeline.wire.WireException;
 
 /**
  * Converts batches of formats 2 to 4, which old archives hold. They have one row for each record.

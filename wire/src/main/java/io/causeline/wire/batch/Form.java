@@ -1,4 +1,8 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
+
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.WireException;
 
 /**
  * All that many records have in common, as one word: their type, and how their links are found.

@@ -1,5 +1,11 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Elements;
+import io.causeline.wire.Keys;
+import io.causeline.wire.SecretCodes;
+import io.causeline.wire.Values;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.Keys;
+import io.causeline.wire.SecretCodes;
 import org.jspecify.annotations.Nullable;
 
 /**

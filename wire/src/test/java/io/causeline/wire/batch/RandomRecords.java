@@ -1,5 +1,11 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.Keys;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;

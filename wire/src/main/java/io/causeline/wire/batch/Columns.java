@@ -1,7 +1,10 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 
 /**
- * The layout of a batch. After its {@link BatchHeader}, one that has records holds:
+ * The layout of a batch. After its {@code BatchHeader}, one that has records holds:
  *
  * <pre>
  * blob     its {@link BatchLegend}

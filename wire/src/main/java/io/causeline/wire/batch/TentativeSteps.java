@@ -1,5 +1,8 @@
-package io.causeline.wire;
+package io.causeline.wire.batch;
 
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.RecordKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
