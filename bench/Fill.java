@@ -2,7 +2,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.RaftLedger;
+import io.causeline.ledger.service.RaftLedger;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.report.Findings;
 import io.causeline.report.Json;

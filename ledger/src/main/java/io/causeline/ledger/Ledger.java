@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * run on the ledger's threads and must not block.
  */
 public interface Ledger extends Changes, AutoCloseable {
+  /** How long a write waits to be acknowledged. */
+  long WRITE_MILLIS = 10_000;
+
   /** The time between two entries while all monitors {@link #useLongRounds}. */
   long LONG_ROUND_MICROS = 400_000;
 

@@ -19,7 +19,7 @@ public final class LedgerThread implements Executor, DelayedTasks {
 
   private final ScheduledThreadPoolExecutor thread;
 
-  LedgerThread(String name) {
+  public LedgerThread(String name) {
     thread = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory(name, true));
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
@@ -39,15 +39,15 @@ public final class LedgerThread implements Executor, DelayedTasks {
   }
 
   /** Runs a task again and again. It returns whether all is well. */
-  void repeat(BooleanSupplier task) {
+  public void repeat(BooleanSupplier task) {
     after(0, () -> runAndRepeat(task));
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return thread.isShutdown();
   }
 
-  void stop() {
+  public void stop() {
     thread.shutdown();
     try {
       thread.awaitTermination(1, TimeUnit.MINUTES);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.ledger.StoredRules.Installed;
-import io.causeline.ledger.store.Codec;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

@@ -4,7 +4,7 @@ package io.causeline.ledger;
 public final class OvertakenException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  OvertakenException() {
+  public OvertakenException() {
     super(
         "this was changed again after the request began, so the request was not carried out;"
             + " repeat it if it is still wanted");

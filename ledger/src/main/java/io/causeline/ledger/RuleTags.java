@@ -1,7 +1,6 @@
 package io.causeline.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.causeline.ledger.migration.OldEntries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,15 +41,15 @@ public record RuleTags(
     this(set, labels, shadow, 0, 0, List.of(), List.of());
   }
 
-  /** These tags, as they replace the old ones. */
-  public RuleTags after(RuleTags old, long now, int entryFormat) {
+  /** These tags, as they replace the old ones. Entries of early formats keep less. */
+  public RuleTags after(RuleTags old, long now, boolean keepsMoves, boolean keepsQuietTimes) {
     List<Move> all = new ArrayList<>(old.moves);
-    if (OldEntries.keepsAlertsThroughEdits(entryFormat) && !set.equals(old.set)) {
+    if (keepsMoves && !set.equals(old.set)) {
       all.add(new Move(old.set, now));
     }
     boolean firstAlerts = !shadow && old.shadow && old.demotedAt == 0;
     List<QuietTime> quiet = new ArrayList<>(old.quietTimes);
-    if (OldEntries.keepsQuietTimes(entryFormat) && !shadow && old.shadow && !firstAlerts) {
+    if (keepsQuietTimes && !shadow && old.shadow && !firstAlerts) {
       quiet.add(new QuietTime(old.demotedAt, now));
     }
     return new RuleTags(

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import io.causeline.ledger.store.Codec;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.coverage.LeftTriggers;

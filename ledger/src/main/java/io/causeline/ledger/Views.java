@@ -64,19 +64,19 @@ public final class Views {
     return shown;
   }
 
-  Runnable listen(Consumer<View> listener) {
+  public Runnable listen(Consumer<View> listener) {
     listeners.add(listener);
     return () -> listeners.remove(listener);
   }
 
   /** What an old disk holds stays hidden until the monitor has caught up once. */
-  void onStored(View state, boolean caughtUp) {
+  public void onStored(View state, boolean caughtUp) {
     if (caughtUp || shown.clusterId() != 0) {
       show(ORDER.compare(state, shown) >= 0 ? state : shown, shown.health());
     }
   }
 
-  void onHealth(View.Health health) {
+  public void onHealth(View.Health health) {
     show(shown, health);
   }
 

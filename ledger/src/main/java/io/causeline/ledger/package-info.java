@@ -9,12 +9,18 @@
  * its {@code State} and its {@code Database}. The write is answered when its own monitor sees the
  * receipt in that state.
  *
+ * <p>Each of these packages uses only those below it, and this one.
+ *
  * <ul>
- *   <li>{@code store}: what each command does, and the files.
- *   <li>{@code raft}: how commands reach every voter.
+ *   <li>{@code service}: {@code RaftLedger}, which joins the rest.
  *   <li>{@code membership}: who votes, and how a monitor or the whole cluster comes back.
+ *   <li>{@code raft}: how commands reach every voter.
  *   <li>{@code security}: who may connect.
+ *   <li>{@code store}: what each command does.
  *   <li>{@code migration}: what earlier releases have stored.
+ *   <li>{@code layout}: the commands, keys and values as they are stored.
+ *   <li>{@code disk}: the database and the other files.
+ *   <li>{@code group}: what monitors say of themselves and of their Raft group.
  * </ul>
  *
  * <p>The ledger has two threads of its own. {@code ledger-supervisor} looks after membership, and

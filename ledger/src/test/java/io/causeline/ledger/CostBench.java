@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.ledger.service.RaftLedger;
 import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;

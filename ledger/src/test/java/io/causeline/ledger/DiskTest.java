@@ -3,7 +3,8 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.causeline.ledger.store.DataFolder;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCounts;
 import java.io.File;

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.ledger.service.RaftLedger;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.ledger.StoredRules.Definition;
-import io.causeline.ledger.membership.Membership;
+import io.causeline.ledger.group.Membership;
 import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;

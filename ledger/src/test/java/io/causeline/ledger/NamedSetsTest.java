@@ -2,7 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.store.Command;
+import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.store.OneStore;
 import io.causeline.ledger.store.SetHistory;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.group.Voter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import io.causeline.ledger.store.Codec;
 import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.service.RaftLedger;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.View;
-import io.causeline.ledger.store.Unmerged;
+import io.causeline.ledger.raft.Unmerged;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;

@@ -2,12 +2,12 @@ package io.causeline.monitor;
 
 import io.causeline.api.ApiConfig;
 import io.causeline.api.ApiServer;
-import io.causeline.ledger.DiskRoom;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
-import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.View;
+import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.ledger.security.RenewedCredentials;
+import io.causeline.ledger.service.RaftLedger;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Surroundings;

@@ -2,7 +2,7 @@ package io.causeline.monitor;
 
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
-import io.causeline.ledger.DiskRoom;
+import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.monitor.check.SpillingState;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.checkpoint.DiskChains;

@@ -1,5 +1,8 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
 import java.util.List;
 import java.util.Set;
 
@@ -27,7 +30,7 @@ final class Election {
 
   /** A process that has just started is slow to connect, so a silent voter may well be up. */
   static boolean awaitsFirstAnswers(List<ReplicaStatus> answers, long askingMillis) {
-    ReplicaStatus best = Recovery.best(answers);
+    ReplicaStatus best = ReplicaStatus.best(answers);
     Set<String> silent = Membership.names(best.voters());
     answers.forEach(one -> silent.remove(one.self().name()));
     return best.clusterId() != 0 && !silent.isEmpty() && askingMillis < UNANSWERED_MILLIS;
@@ -35,7 +38,7 @@ final class Election {
 
   /** The asker may have missed the latest changes of voters, so the best answer names them. */
   static boolean hasMajority(List<ReplicaStatus> answers) {
-    List<Voter> voters = Recovery.best(answers).voters();
+    List<Voter> voters = ReplicaStatus.best(answers).voters();
     long alive = answers.stream().filter(one -> !one.idle() && voters.contains(one.self())).count();
     return alive > Membership.names(voters).size() / 2;
   }

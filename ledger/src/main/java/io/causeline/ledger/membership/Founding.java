@@ -1,11 +1,14 @@
 package io.causeline.ledger.membership;
 
 import io.causeline.ledger.LedgerConfig;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.ledger.raft.Replica;
 import io.causeline.ledger.raft.StoreTransfer;
 import io.causeline.ledger.raft.TailTransfer;
-import io.causeline.ledger.store.DataFolder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

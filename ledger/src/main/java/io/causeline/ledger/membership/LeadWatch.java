@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.Callers;
 import io.causeline.ledger.raft.RaftInstance;
 import java.io.IOException;

@@ -1,12 +1,13 @@
 package io.causeline.ledger.membership;
 
-import io.causeline.ledger.RemoteArchive;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.UnavailableException;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.Position;
 import io.causeline.ledger.store.RosterPages;
 import io.causeline.ledger.store.Store;
 import java.util.List;

@@ -1,7 +1,12 @@
 package io.causeline.ledger.membership;
 
 import io.causeline.ledger.RefusedException;
-import io.causeline.ledger.store.Position;
+import io.causeline.ledger.group.Consent;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,10 +35,6 @@ import org.jspecify.annotations.Nullable;
  * @param problem the state of things, for an operator
  */
 record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
-  private static final Comparator<ReplicaStatus> REACH =
-      Comparator.comparing(ReplicaStatus::position)
-          .thenComparing(one -> one.self().name(), Comparator.reverseOrder());
-
   /**
    * Plans from the standings of the monitors that answer, this one's included.
    *
@@ -54,7 +55,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
 
   /** Refuses the operator's list of lost monitors unless the cluster can go on without them. */
   static void requirePossibleWithout(List<String> lost, List<ReplicaStatus> answers) {
-    Set<String> silent = Membership.names(best(answers).voters());
+    Set<String> silent = Membership.names(ReplicaStatus.best(answers).voters());
     for (String name : lost) {
       if (!silent.contains(name)) {
         throw new RefusedException(name + " is not one of the voters " + String.join(", ", silent));
@@ -83,7 +84,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
           "the monitors hold the data of different clusters; start those that do not belong with"
               + " other data folders");
     }
-    ReplicaStatus best = best(answers);
+    ReplicaStatus best = ReplicaStatus.best(answers);
     Map<String, Voter> absent = new TreeMap<>();
     best.voters().forEach(voter -> absent.put(voter.name(), voter));
     int votes = absent.size();
@@ -102,7 +103,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
         givenUp != null
             && present.stream().noneMatch(one -> one.position().equals(best.position()));
     if (fromOutside && absent.isEmpty()) {
-      present.remove(Collections.min(present, REACH));
+      present.remove(Collections.min(present, ReplicaStatus.REACH));
     }
     // While a majority of the disks is intact, the lost monitors keep their places.
     boolean needsOthers = fromOutside || intact(present, best) <= votes / 2;
@@ -110,7 +111,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
         answers.stream()
             .filter(one -> !Membership.names(best.voters()).contains(one.self().name()))
             .filter(one -> one.clusterId() == 0 || one.position().equals(best.position()))
-            .sorted(REACH.reversed())
+            .sorted(ReplicaStatus.REACH.reversed())
             .limit(needsOthers ? votes - present.size() : 0)
             .toList();
     List<ReplicaStatus> founding = Stream.concat(present.stream(), enlisted.stream()).toList();
@@ -127,7 +128,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
         absent.values().stream()
             .skip(enlisted.size())
             .map(vacant -> new Voter(vacant.name(), "lost", vacant.address()));
-    ReplicaStatus source = best(founding);
+    ReplicaStatus source = ReplicaStatus.best(founding);
     long promised = answers.stream().mapToLong(ReplicaStatus::promised).max().orElse(0);
     Proposal proposal =
         new Proposal(
@@ -151,10 +152,6 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
         .filter(one -> !one.lostData())
         .filter(one -> one.position().generation() == source.position().generation())
         .count();
-  }
-
-  static ReplicaStatus best(List<ReplicaStatus> answers) {
-    return Collections.max(answers, REACH);
   }
 
   private static @Nullable String againstFounding(
@@ -196,7 +193,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     if (givenUp != null) {
       return null;
     }
-    ReplicaStatus source = best(present);
+    ReplicaStatus source = ReplicaStatus.best(present);
     Predicate<ReplicaStatus> bad =
         one ->
             source.clusterId() != best.clusterId()

@@ -1,12 +1,14 @@
 package io.causeline.ledger.membership;
 
 import io.causeline.ledger.Changes;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.Codec;
 import io.causeline.ledger.store.Store;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,12 +1,13 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.ledger.Views;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.Replica;
-import io.causeline.ledger.store.Codec;
 import io.causeline.ledger.store.Head.Receipt;
-import io.causeline.ledger.store.Position;
 import io.causeline.ledger.store.RosterPages;
 import io.causeline.ledger.store.Store;
 import java.io.IOException;

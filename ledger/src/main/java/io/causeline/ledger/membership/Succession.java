@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.group.Membership;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;

@@ -1,15 +1,22 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.DelayedTasks;
-import io.causeline.ledger.DiskRoom;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.LedgerSizes;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RefusedException;
-import io.causeline.ledger.RemoteArchive;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.Views;
-import io.causeline.ledger.membership.ReplicaStatus.Phase;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.disk.DiskRoom;
+import io.causeline.ledger.group.Consent;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.ReplicaStatus.Phase;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.Callers;
 import io.causeline.ledger.raft.Contact;
 import io.causeline.ledger.raft.Leadership;
@@ -20,9 +27,6 @@ import io.causeline.ledger.raft.RaftMachine;
 import io.causeline.ledger.raft.Replica;
 import io.causeline.ledger.raft.StoreTransfer;
 import io.causeline.ledger.raft.TailTransfer;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.DataFolder;
-import io.causeline.ledger.store.Position;
 import io.causeline.ledger.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -199,7 +203,7 @@ public final class Supervisor implements AutoCloseable {
     // The first call to a monitor that has just started may only make the connection.
     survey.take(standing());
     List<ReplicaStatus> answers = survey.take(standing());
-    if (leaderAmong(answers).isPresent() || Recovery.best(answers).clusterId() == 0) {
+    if (leaderAmong(answers).isPresent() || ReplicaStatus.best(answers).clusterId() == 0) {
       throw new RefusedException("there is nothing to recover: " + problem);
     }
     Recovery.requirePossibleWithout(lost, answers);
@@ -295,7 +299,7 @@ public final class Supervisor implements AutoCloseable {
 
   private void seek(RaftInstance current) throws IOException {
     List<ReplicaStatus> answers = survey.take(standing());
-    if (Recovery.best(answers).clusterId() != 0) {
+    if (ReplicaStatus.best(answers).clusterId() != 0) {
       mayFound = false;
     }
     ReplicaStatus leader = leaderAmong(answers).orElse(null);

@@ -1,10 +1,13 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.FormatCheck;
 import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,9 +1,11 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.ledger.raft.PeerCalls.Call;
 import io.causeline.ledger.raft.RaftInstance;
-import io.causeline.ledger.store.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package io.causeline.ledger.membership;
 
 import io.causeline.ledger.View;
+import io.causeline.ledger.group.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

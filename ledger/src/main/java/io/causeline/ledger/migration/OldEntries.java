@@ -1,6 +1,6 @@
 package io.causeline.ledger.migration;
 
-import io.causeline.ledger.store.Command;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Findings;
 import java.util.List;
 

@@ -2,9 +2,9 @@ package io.causeline.ledger.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.Codec;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls.Call;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,9 +1,9 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.membership.ReplicaStatus;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.Codec;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -2,10 +2,9 @@ package io.causeline.ledger.raft;
 
 import io.causeline.ledger.DelayedTasks;
 import io.causeline.ledger.LedgerConfig;
-import io.causeline.ledger.membership.Membership;
+import io.causeline.ledger.group.Membership;
 import io.causeline.ledger.raft.PeerCalls.Call;
 import io.causeline.ledger.store.Entries;
-import io.causeline.ledger.store.LateGaps;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

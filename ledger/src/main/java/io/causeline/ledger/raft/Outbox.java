@@ -1,12 +1,12 @@
 package io.causeline.ledger.raft;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.DelayedTasks;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Series;
-import io.causeline.ledger.membership.Voter;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.Command;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.store.Entries;
 import io.causeline.ledger.store.Head.Outcome;
 import io.causeline.ledger.store.Head.Receipt;

@@ -2,14 +2,14 @@ package io.causeline.ledger.raft;
 
 import io.causeline.ledger.Format;
 import io.causeline.ledger.RefusedException;
-import io.causeline.ledger.RemoteArchive;
-import io.causeline.ledger.membership.ReplicaStatus;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.membership.RemoteArchive;
 import io.causeline.ledger.membership.StateFeed;
 import io.causeline.ledger.membership.Succession;
-import io.causeline.ledger.membership.Voter;
 import io.causeline.ledger.security.Loopback;
 import io.causeline.ledger.security.ServerOwnerCheck;
-import io.causeline.ledger.store.Command;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,11 +2,11 @@ package io.causeline.ledger.raft;
 
 import io.causeline.ledger.Format;
 import io.causeline.ledger.LedgerConfig;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls.Call;
 import io.causeline.ledger.security.OwnerFilter;
 import io.causeline.ledger.security.ResumptionFilter;
-import io.causeline.ledger.store.DataFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.store.Position;
+import io.causeline.ledger.group.Position;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.group.Voter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

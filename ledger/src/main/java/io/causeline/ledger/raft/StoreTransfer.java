@@ -1,9 +1,9 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.DiskRoom;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.DataFolder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,10 +1,10 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.membership.Proposal;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.Proposal;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.DataFolder;
-import io.causeline.ledger.store.Position;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.group.Voter;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;

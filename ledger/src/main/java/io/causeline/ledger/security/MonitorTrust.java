@@ -1,6 +1,6 @@
 package io.causeline.ledger.security;
 
-import io.causeline.ledger.store.NativeLibraries;
+import io.causeline.ledger.disk.NativeLibraries;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.net.Socket;

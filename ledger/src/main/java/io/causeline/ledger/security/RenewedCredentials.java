@@ -91,7 +91,7 @@ public final class RenewedCredentials {
     return new Recheck(trust(), chain);
   }
 
-  X509Certificate certificate() {
+  public X509Certificate certificate() {
     return current().chain()[0];
   }
 

@@ -1,11 +1,17 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
-import io.causeline.ledger.store.Layout.StoredGap;
-import io.causeline.ledger.store.Layout.StoredReport;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGap;
+import io.causeline.ledger.layout.Layout.StoredReport;
+import io.causeline.ledger.layout.PackedReport;
+import io.causeline.ledger.layout.SearchIndexes;
+import io.causeline.ledger.layout.SuspectReader;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.coverage.LeftTriggers;

@@ -2,6 +2,8 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredRules.Installed;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.migration.OldDeclarations;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.InstalledClause;

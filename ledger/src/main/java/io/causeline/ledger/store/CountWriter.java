@@ -1,6 +1,9 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.Meter;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.PackedReport;
+import io.causeline.ledger.layout.StoredTotals;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCounts;

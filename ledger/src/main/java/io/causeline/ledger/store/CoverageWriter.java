@@ -1,6 +1,9 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.store.Layout.StoredGap;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGap;
 import io.causeline.report.NodeState;
 import io.causeline.report.coverage.GapList;
 import io.causeline.report.coverage.Judged;

@@ -1,5 +1,8 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.PackedReport;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,11 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.store.Layout.StoredGroup;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.ChainShape;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGroup;
+import io.causeline.ledger.layout.PackedReport;
+import io.causeline.ledger.layout.WaitingReports;
 import io.causeline.report.Report;
 
 /**

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
 import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
+import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Json;
 import io.causeline.wire.Release;
@@ -29,12 +31,12 @@ public final class Entries {
   private Entries() {}
 
   /** Joins packed reports that are already JSON into a {@link Command.Reports}. */
-  static byte[] reports(List<byte[]> reports) {
+  public static byte[] reports(List<byte[]> reports) {
     return join("{\"do\":\"Reports\",\"reports\":", reports);
   }
 
   /** Makes a {@link Command.Suspect} of a packed report that is already JSON. */
-  static byte[] suspect(String gap, byte[] report) {
+  public static byte[] suspect(String gap, byte[] report) {
     String id = new String(Codec.write(gap), UTF_8);
     return ("{\"do\":\"Suspect\",\"gap\":" + id + ",\"report\":" + new String(report, UTF_8) + "}")
         .getBytes(UTF_8);

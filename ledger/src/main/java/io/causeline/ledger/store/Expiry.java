@@ -1,9 +1,13 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
-import io.causeline.ledger.store.Layout.StoredGap;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import java.time.Instant;

@@ -1,5 +1,8 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.PackedReport;
 import io.causeline.ledger.migration.OldEntries;
 import java.util.List;
 
@@ -15,7 +18,7 @@ final class FurtherKeys {
   private final Head head;
   private final Database.Writing writing;
 
-  /** {@code space} is as for {@link SearchIndexes}. */
+  /** {@code space} is as for {@code SearchIndexes}. */
   FurtherKeys(String space, Head head, Database.Writing writing) {
     this.space = space;
     this.head = head;

@@ -1,10 +1,15 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.Audience;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGap;
+import io.causeline.ledger.layout.PackedReport;
+import io.causeline.ledger.layout.UnendedGaps;
 import io.causeline.ledger.migration.OldEntries;
-import io.causeline.ledger.store.Layout.StoredGap;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.report.coverage.LateChecks;

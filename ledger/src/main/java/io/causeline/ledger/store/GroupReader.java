@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings.Group;
-import io.causeline.ledger.store.Layout.StoredGroup;
-import io.causeline.ledger.store.Layout.StoredReport;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGroup;
+import io.causeline.ledger.layout.Layout.StoredReport;
+import io.causeline.ledger.layout.SearchIndexes;
+import io.causeline.ledger.layout.SuspectReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

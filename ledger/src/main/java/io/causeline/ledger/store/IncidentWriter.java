@@ -1,7 +1,10 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.store.Layout.LatestIncident;
-import io.causeline.ledger.store.Layout.StoredIncident;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.LatestIncident;
+import io.causeline.ledger.layout.Layout.StoredIncident;
 import io.causeline.report.Gap;
 
 /** Joins gaps into incidents, and counts each incident as one gap. */

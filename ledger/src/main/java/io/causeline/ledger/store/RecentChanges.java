@@ -1,6 +1,10 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.Basis;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

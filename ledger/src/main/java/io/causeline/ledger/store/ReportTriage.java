@@ -2,9 +2,13 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGroup;
+import io.causeline.ledger.layout.Layout.StoredReport;
+import io.causeline.ledger.layout.PackedReport;
+import io.causeline.ledger.layout.WaitingReports;
 import io.causeline.ledger.migration.OldEntries;
-import io.causeline.ledger.store.Layout.StoredGroup;
-import io.causeline.ledger.store.Layout.StoredReport;
 import io.causeline.report.Times;
 import io.causeline.report.Triage;
 import java.util.Collections;

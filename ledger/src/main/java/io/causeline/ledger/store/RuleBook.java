@@ -73,6 +73,7 @@ public record RuleBook(
   /** Installed rules come last, so that those which were removed longest ago go first. */
   private Map<String, RuleTags> tagsAfter(SetEdit edit, long now, int entryFormat) {
     boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(entryFormat);
+    boolean keepsQuietTimes = OldEntries.keepsQuietTimes(entryFormat);
     Map<String, RuleTags> tags = new LinkedHashMap<>(current.tags());
     for (StoredRules.Definition rule : edit.rules()) {
       RuleTags old = tags.remove(rule.name());
@@ -81,7 +82,7 @@ public record RuleBook(
         old = RuleTags.NONE;
       }
       RuleTags next = edit.tags().getOrDefault(rule.name(), RuleTags.NONE);
-      tags.put(rule.name(), old == null ? next : next.after(old, now, entryFormat));
+      tags.put(rule.name(), old == null ? next : next.after(old, now, keepsAlerts, keepsQuietTimes));
     }
     while (tags.size() > Math.max(TAGS_KEPT, edit.rules().size())) {
       tags.remove(tags.keySet().iterator().next());

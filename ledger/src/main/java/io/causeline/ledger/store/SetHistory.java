@@ -2,6 +2,8 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

@@ -1,16 +1,20 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.ledger.Views;
-import io.causeline.ledger.membership.Membership;
-import io.causeline.ledger.membership.Proposal;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.migration.OldEntries;
-import io.causeline.ledger.migration.OldOverloadGap;
 import io.causeline.ledger.store.Head.Outcome;
 import io.causeline.ledger.store.Head.Receipt;
 import io.causeline.report.Report;
@@ -140,7 +144,7 @@ public final class Store implements AutoCloseable {
   }
 
   /** Gives each report that has changed since, as its monitor found it. */
-  void reportsAfter(long sequence, Consumer<Report> consumer) {
+  public void reportsAfter(long sequence, Consumer<Report> consumer) {
     database.read(
         reading -> {
           reading.ascend(

@@ -1,5 +1,8 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.wire.Sighting;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,6 +2,9 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -1,8 +1,11 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.StoredGap;
 import io.causeline.ledger.migration.OldEntries;
-import io.causeline.ledger.store.Layout.StoredGap;
 import io.causeline.report.Gap;
 import io.causeline.report.KnownPeer;
 import io.causeline.report.NodeState;

@@ -1,8 +1,13 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredFindings.Written;
-import io.causeline.ledger.store.Layout.SuspectChange;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Layout.SuspectChange;
+import io.causeline.ledger.layout.PackedReport;
+import io.causeline.ledger.layout.SuspectReader;
 import io.causeline.report.Times;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

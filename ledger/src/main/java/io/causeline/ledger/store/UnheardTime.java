@@ -1,9 +1,11 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Lineage;
-import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class UnheardTime {
   /** A registration waits this long for the ledger, so a longer standstill is always an outage. */
-  static final long OUTAGE_MICROS = RaftLedger.WRITE_MILLIS * 1_000;
+  static final long OUTAGE_MICROS = Ledger.WRITE_MILLIS * 1_000;
 
   /** An agent that has been trying in vain finds a monitor that is back within this time. */
   private static final long AGENT_ARRIVES_MICROS = 3_000_000;

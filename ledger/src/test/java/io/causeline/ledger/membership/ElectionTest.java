@@ -3,7 +3,9 @@ package io.causeline.ledger.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Member;
-import io.causeline.ledger.store.Position;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,7 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Member;
-import io.causeline.ledger.store.Position;
+import io.causeline.ledger.group.Consent;
+import io.causeline.ledger.group.Membership;
+import io.causeline.ledger.group.Position;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.ReplicaStatus;
+import io.causeline.ledger.group.Voter;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

@@ -7,6 +7,7 @@ import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.group.Membership;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.causeline.ledger.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Samples;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.Command;
+import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.store.Entries;
 import io.causeline.report.Gap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.causeline.ledger.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.group.Voter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.TestCluster;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.Canvass.Answer;
 import java.nio.file.Path;
 import java.util.ArrayList;

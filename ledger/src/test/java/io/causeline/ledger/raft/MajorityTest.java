@@ -3,11 +3,11 @@ package io.causeline.ledger.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.TestCluster;
-import io.causeline.ledger.membership.Voter;
-import io.causeline.ledger.store.Codec;
+import io.causeline.ledger.group.Voter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

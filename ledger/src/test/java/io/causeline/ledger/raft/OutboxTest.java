@@ -2,9 +2,9 @@ package io.causeline.ledger.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.membership.Voter;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.Command;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.store.Head;
 import java.time.Duration;
 import java.util.ArrayList;

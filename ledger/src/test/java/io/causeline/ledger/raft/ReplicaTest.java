@@ -3,7 +3,7 @@ package io.causeline.ledger.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.causeline.ledger.store.DataFolder;
+import io.causeline.ledger.disk.DataFolder;
 import io.causeline.ledger.store.Store;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -14,7 +14,7 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.TestCluster;
 import io.causeline.ledger.View;
-import io.causeline.ledger.store.DataFolder;
+import io.causeline.ledger.disk.DataFolder;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;

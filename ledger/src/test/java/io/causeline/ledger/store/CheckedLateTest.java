@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Samples;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Gap;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -3,12 +3,15 @@ package io.causeline.ledger.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Meter;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredRules.Definition;
 import io.causeline.ledger.TestCluster;
-import io.causeline.ledger.migration.OldHead;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.OldHead;
+import io.causeline.ledger.layout.StoredTotals;
 import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;

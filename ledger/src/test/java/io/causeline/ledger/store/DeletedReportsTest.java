@@ -3,11 +3,15 @@ package io.causeline.ledger.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.PackedReport;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.disk.DataFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

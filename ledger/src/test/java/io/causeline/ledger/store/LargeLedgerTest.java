@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.TestCluster;

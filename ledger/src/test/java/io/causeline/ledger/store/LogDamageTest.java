@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.group.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,15 @@ package io.causeline.ledger.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
-import io.causeline.ledger.membership.Proposal;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Times;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Samples;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Gap;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import java.nio.file.Path;

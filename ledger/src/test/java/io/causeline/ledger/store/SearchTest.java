@@ -8,6 +8,7 @@ import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.layout.ChainShape;
 import io.causeline.report.Report;
 import java.nio.file.Path;
 import java.util.List;

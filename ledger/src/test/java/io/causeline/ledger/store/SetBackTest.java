@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.disk.DataFolder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

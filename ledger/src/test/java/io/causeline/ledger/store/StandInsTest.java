@@ -6,6 +6,7 @@ import static io.causeline.report.NodeState.Status.LIVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Cause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
-import io.causeline.ledger.membership.Proposal;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.raft.Replica;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;

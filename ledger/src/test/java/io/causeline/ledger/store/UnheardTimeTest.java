@@ -2,13 +2,16 @@ package io.causeline.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
-import io.causeline.ledger.membership.Proposal;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;

@@ -3,11 +3,16 @@ package io.causeline.ledger.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredRules;
-import io.causeline.ledger.membership.Proposal;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.raft.FindingsSplitter;
 import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;

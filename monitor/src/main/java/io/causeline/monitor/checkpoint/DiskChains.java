@@ -4,7 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.causeline.ledger.DiskRoom;
+import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.wire.Pages;
 import java.io.EOFException;
 import java.io.IOException;

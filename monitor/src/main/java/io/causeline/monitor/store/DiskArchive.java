@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.host.ArchiveFiles;
-import io.causeline.ledger.DiskRoom;
+import io.causeline.ledger.disk.DiskRoom;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.causeline.monitor.store;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.causeline.ledger.DiskRoom;
+import io.causeline.ledger.disk.DiskRoom;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;

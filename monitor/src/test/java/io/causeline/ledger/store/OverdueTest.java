@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
-import io.causeline.ledger.migration.OldOverloadGap;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;

@@ -2,7 +2,7 @@ package io.causeline.ledger.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causeline.ledger.CurrentArchive;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Series;
@@ -10,8 +10,12 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.ledger.Views;
-import io.causeline.ledger.membership.Proposal;
-import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.disk.NativeLibraries;
+import io.causeline.ledger.group.Proposal;
+import io.causeline.ledger.group.Voter;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.raft.FindingsSplitter;
+import io.causeline.ledger.raft.LateGaps;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

@@ -1,0 +1,2 @@
+/** Commands, keys and values as they are stored. A change needs a new {@code Format}. */
+package io.causeline.ledger.layout;
