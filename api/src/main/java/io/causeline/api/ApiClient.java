@@ -203,7 +203,7 @@ public final class ApiClient {
     String next = null;
     for (long left = limit; left > 0; ) {
       String query =
-          Math.min(left, ReadRoutes.PAGE_MOST) + Query.of(search) + Query.parameter("page", next);
+          Math.min(left, Requests.PAGE_MOST) + Query.of(search) + Query.parameter("page", next);
       StoredFindings.JsonPage page = PageJson.read(relay("/api/v1/" + path + "?limit=" + query));
       page.reports().forEach(consumer);
       next = page.next();
@@ -237,7 +237,7 @@ public final class ApiClient {
 
   private long readFeed(
       String feed, long after, Consumer<Change> consumer, Consumer<List<Gap>> whileStalled) {
-    String path = "/api/v1/" + feed + "?limit=" + ReadRoutes.PAGE_MOST + "&after=";
+    String path = "/api/v1/" + feed + "?limit=" + Requests.PAGE_MOST + "&after=";
     Page page = readPage(path + after, whileStalled);
     String lineage = page.lineage();
     while (page.more()) {
@@ -422,7 +422,7 @@ public final class ApiClient {
   }
 
   private String markGroup(String id, String verb, Object body) {
-    String path = "/api/v1/groups/" + GroupRoutes.checkedId(id) + "/" + verb;
+    String path = "/api/v1/groups/" + Requests.checkedGroupId(id) + "/" + verb;
     return parse(write(path, body), Requests.Id.class).id();
   }
 
@@ -510,7 +510,7 @@ public final class ApiClient {
   }
 
   /** The answer to a read, as it came. */
-  byte[] relay(String path) {
+  public byte[] relay(String path) {
     return URI.create(path).getPath().equals(STATUS)
         ? statusJson()
         : connection.callEvenIfStalled(path, READ_TIMEOUT, PATIENCE);

@@ -13,7 +13,7 @@ public record Change(
     @Nullable Report suspect,
     StoredFindings.@Nullable Cleared cleared,
     StoredFindings.@Nullable Confirmed confirmed) {
-  static Change of(long position, Record value) {
+  public static Change of(long position, Record value) {
     return new Change(
         position,
         value instanceof Report report ? report : null,

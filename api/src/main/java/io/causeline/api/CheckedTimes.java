@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param running the times in which some node ran that has not been deleted, earliest first
  * @param removed by rule, the latest few times for which it was installed and then removed
  */
-record CheckedTimes(List<Span> running, Map<String, List<Span>> removed, LeftTriggers left) {
+public record CheckedTimes(List<Span> running, Map<String, List<Span>> removed, LeftTriggers left) {
   /** {@code to} is null while it lasts. */
   record Span(Instant from, @Nullable Instant to) {
     static Span of(long from, long to) {
@@ -28,7 +28,7 @@ record CheckedTimes(List<Span> running, Map<String, List<Span>> removed, LeftTri
     }
   }
 
-  static CheckedTimes of(View view, LeftTriggers left) {
+  public static CheckedTimes of(View view, LeftTriggers left) {
     Map<String, List<Span>> removed = new TreeMap<>();
     for (StoredRules.Removed rule : view.rules().removed()) {
       removed

@@ -23,12 +23,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The feed as server-sent events: how a monitor writes them, and how a client reads them. */
-final class EventStream implements AutoCloseable {
+public final class EventStream implements AutoCloseable {
   /** The answer's header that names the lineage of its positions. */
-  static final String LINEAGE = "Causeline-Lineage";
+  public static final String LINEAGE = "Causeline-Lineage";
 
   /** An empty line, which says nothing of the feed. */
-  static final String SIGN_OF_LIFE = "\n";
+  public static final String SIGN_OF_LIFE = "\n";
 
   private static final String ID = "id: ";
   private static final String EVENT = "event: ";
@@ -45,7 +45,7 @@ final class EventStream implements AutoCloseable {
   }
 
   /** No changes are written as a comment, which shows that the monitor is still current. */
-  static String text(List<StoredFindings.Change<StoredFindings.Written>> changes) {
+  public static String text(List<StoredFindings.Change<StoredFindings.Written>> changes) {
     StringBuilder text = new StringBuilder(changes.isEmpty() ? ":\n\n" : "");
     for (StoredFindings.Change<StoredFindings.Written> change : changes) {
       text.append(ID).append(change.sequence()).append('\n');

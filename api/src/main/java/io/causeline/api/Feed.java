@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * nobody else. It proves that this monitor is current when it begins and whenever it has nothing to
  * give. In a flood, a proof for each page would take far longer than the page.
  */
-final class Feed {
-  static final long LOOK_UP_MILLIS = 100;
+public final class Feed {
+  public static final long LOOK_UP_MILLIS = 100;
 
   private final Ledger ledger;
   private final StoredFindings proven;
@@ -35,7 +35,7 @@ final class Feed {
    * @param lineageOfPosition null if the reader does not say
    * @param meanwhile is run ten times a second while it waits, and may throw
    */
-  Feed(
+  public Feed(
       Ledger ledger,
       StoredFindings archive,
       long position,
@@ -55,7 +55,7 @@ final class Feed {
     this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;
   }
 
-  Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition) {
+  public Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition) {
     this(ledger, archive, position, lineageOfPosition, () -> {});
   }
 
@@ -71,25 +71,25 @@ final class Feed {
   }
 
   /** Says what {@link #changes}, {@link #written} and {@link #json} give. */
-  Feed giving(Set<StoredFindings.Written.Kind> wanted) {
+  public Feed giving(Set<StoredFindings.Written.Kind> wanted) {
     kinds = wanted;
     return this;
   }
 
-  static String lineageOf(View view) {
+  public static String lineageOf(View view) {
     return Long.toHexString(view.lineageId());
   }
 
-  long position() {
+  public long position() {
     return position;
   }
 
-  String lineage() {
+  public String lineage() {
     return lineage;
   }
 
   /** Waits up to {@code wait} for a change to read. */
-  boolean await(Duration wait) throws InterruptedException {
+  public boolean await(Duration wait) throws InterruptedException {
     if (ledger.view().sequence() > position) {
       return true;
     }
@@ -102,23 +102,23 @@ final class Feed {
     return changed;
   }
 
-  Page changes(int limit) {
+  public Page changes(int limit) {
     return page(
         written(limit).stream()
             .map(it -> new StoredFindings.Change<>(it.sequence(), it.value().parsed()))
             .toList());
   }
 
-  Page gaps(int limit) {
+  public Page gaps(int limit) {
     return page(read(proven::gapsAfter, limit));
   }
 
-  List<StoredFindings.Change<StoredFindings.Written>> written(int limit) {
+  public List<StoredFindings.Change<StoredFindings.Written>> written(int limit) {
     return read((after, most) -> proven.jsonAfter(after, most, kinds), limit);
   }
 
   /** The JSON of {@link #changes}, made without parsing the reports. */
-  String json(int limit) {
+  public String json(int limit) {
     List<StoredFindings.Change<StoredFindings.Written>> changes = written(limit);
     StringBuilder json = new StringBuilder("{\"changes\":[");
     String comma = "";

@@ -21,7 +21,7 @@ import org.eclipse.jetty.server.ConnectionMetaData;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may ask what. It runs before every request. */
-final class Guard implements Handler {
+public final class Guard implements Handler {
   private static final Pattern LOOPBACK =
       Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]", Pattern.CASE_INSENSITIVE);
   private static final String CONTENT_POLICY =
@@ -41,7 +41,7 @@ final class Guard implements Handler {
   private final @Nullable RenewedCredentials tls;
   private final Supplier<List<String>> otherPages;
 
-  Guard(String ownHost, @Nullable RenewedCredentials tls, Supplier<List<String>> otherPages) {
+  public Guard(String ownHost, @Nullable RenewedCredentials tls, Supplier<List<String>> otherPages) {
     this.otherPages = otherPages;
     this.ownHost = ownHost;
     this.tls = tls;
@@ -52,7 +52,7 @@ final class Guard implements Handler {
   }
 
   /** For an answer that has no end. */
-  static void requireStillTrusted(Context http) throws SSLPeerUnverifiedException {
+  public static void requireStillTrusted(Context http) throws SSLPeerUnverifiedException {
     Recheck recheck = http.attribute(RECHECK);
     if (recheck != null) {
       recheck.require();

@@ -22,7 +22,7 @@ public record Page(
   }
 
   /** The same place in the feed, with other changes. */
-  Page with(List<Change> others) {
+  public Page with(List<Change> others) {
     return new Page(others, next, more, lineage, stalled);
   }
 }

@@ -1,19 +1,19 @@
 package io.causeline.api;
 
 /** Where people open the web page: at the operator's address, or else on this monitor. */
-final class PageAddress {
+public final class PageAddress {
   private static final int CHARACTERS_MOST = 200;
 
   private final Backend backend;
   private final String scheme;
 
-  PageAddress(Backend backend, boolean tls) {
+  public PageAddress(Backend backend, boolean tls) {
     this.backend = backend;
     scheme = tls ? "https://" : "http://";
   }
 
   /** Without the screen that a browser's address bar has, and with no slash at its end. */
-  static String checked(String given) {
+  public static String checked(String given) {
     String url = given.replaceFirst("#.*", "").replaceFirst("/+$", "");
     // Chat tools get it as it is, and read some characters as markup.
     if (url.length() > CHARACTERS_MOST
@@ -27,7 +27,7 @@ final class PageAddress {
   }
 
   /** It ends with a slash. */
-  String root() {
+  public String root() {
     String given = backend.ledger().view().storage().page();
     return (given != null
             ? given
@@ -36,7 +36,7 @@ final class PageAddress {
   }
 
   /** The address of a report or a suspect, below a {@link #root}. */
-  static String of(String root, String id, boolean suspected) {
+  public static String of(String root, String id, boolean suspected) {
     return root + (suspected ? "#/suspects/" : "#/reports/") + Query.encode(id);
   }
 }

@@ -13,10 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Joins reports into a page, and cuts it up again, with no report's JSON made into objects. */
-final class PageJson {
+public final class PageJson {
   private PageJson() {}
 
-  static byte[] write(JsonPage page) {
+  public static byte[] write(JsonPage page) {
     String next = page.next() == null ? "" : ",\"next\":" + TextNode.valueOf(page.next());
     return ("{\"reports\":[" + String.join(",", page.reports()) + "]" + next + "}").getBytes(UTF_8);
   }

@@ -21,12 +21,12 @@ import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes query parameters. */
-final class Query {
+public final class Query {
   private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59Z");
 
   private Query() {}
 
-  static ReportSearch search(Context http) {
+  public static ReportSearch search(Context http) {
     return new ReportSearch(
             filter(http, "rule"),
             filter(http, "key"),
@@ -47,7 +47,7 @@ final class Query {
                         "a trace is 32 hexadecimal digits, or a whole traceparent header"));
   }
 
-  static ReportSearch orderedSearch(Context http) {
+  public static ReportSearch orderedSearch(Context http) {
     return switch (Objects.requireNonNullElse(text(http, "order"), "latest")) {
       case "latest" -> search(http);
       case "earliest" -> search(http).fromTheEarliest();
@@ -76,7 +76,7 @@ final class Query {
   }
 
   /** Null if it is absent or empty, as a cursor is before the first page. */
-  static @Nullable String text(Context http, String name) {
+  static @Nullable public String text(Context http, String name) {
     String value = filter(http, name);
     return value == null || value.isEmpty() ? null : value;
   }
@@ -86,7 +86,7 @@ final class Query {
     return all(http).get(name);
   }
 
-  static Map<String, String> all(Context http) {
+  public static Map<String, String> all(Context http) {
     Map<String, String> values = new LinkedHashMap<>();
     List<String> repeated = new ArrayList<>();
     String query = Objects.requireNonNullElse(http.queryString(), "");
@@ -113,7 +113,7 @@ final class Query {
     return values;
   }
 
-  static boolean flag(Context http, String name, boolean usual) {
+  public static boolean flag(Context http, String name, boolean usual) {
     String value = Objects.requireNonNullElse(text(http, name), String.valueOf(usual));
     if (!value.equals("true") && !value.equals("false")) {
       throw Refusal.badInput(name + " must be true or false");
@@ -121,11 +121,11 @@ final class Query {
     return value.equals("true");
   }
 
-  static int limit(Context http, int usual, int most) {
+  public static int limit(Context http, int usual, int most) {
     return (int) number("limit", text(http, "limit"), usual, 1, most);
   }
 
-  static long number(String name, @Nullable String value, long usual, long least, long most) {
+  public static long number(String name, @Nullable String value, long usual, long least, long most) {
     if (value == null) {
       return usual;
     }
@@ -154,7 +154,7 @@ final class Query {
   }
 
   /** What a reader of the feed wants. */
-  static Set<Kind> kinds(Context http) {
+  public static Set<Kind> kinds(Context http) {
     String words = text(http, "kinds");
     return words == null
         ? StoredFindings.Written.REPORTS_AND_GAPS

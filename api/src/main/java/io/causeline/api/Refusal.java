@@ -7,7 +7,7 @@ public final class Refusal extends RuntimeException {
 
   private final int httpStatus;
 
-  Refusal(int httpStatus, String cause) {
+  public Refusal(int httpStatus, String cause) {
     super(cause);
     this.httpStatus = httpStatus;
   }

@@ -5,55 +5,66 @@ import io.causeline.wire.Origin;
 import java.util.List;
 
 /** The small JSON bodies that the client and the server share. */
-final class Requests {
-  static final int BYTES_MOST = 4 << 20;
+public final class Requests {
+  public static final int BYTES_MOST = 4 << 20;
+  public static final int PAGE_MOST = 500;
 
   /** The header with a {@link io.causeline.ledger.Basis}, or with an outage's number. */
-  static final String BASIS = "Causeline-Basis";
+  public static final String BASIS = "Causeline-Basis";
 
   private Requests() {}
 
-  record ApplyRules(String name, String text) {}
+  public static String checkedGroupId(String given) {
+    if (!given.matches("[0-9a-f]{6,32}")) {
+      throw Refusal.badInput(
+          "'"
+              + given
+              + "' is no group's id, which is 32 hexadecimal digits or the first 6 or more");
+    }
+    return given;
+  }
 
-  record Nothing() {}
+  public record ApplyRules(String name, String text) {}
 
-  record Revert(int version) {}
+  public record Nothing() {}
 
-  record AddWebhook(String url) {}
+  public record Revert(int version) {}
 
-  record SetLink(String name, String url) {}
+  public record AddWebhook(String url) {}
+
+  public record SetLink(String name, String url) {}
 
   /** 0 seconds is a mute with no end. */
-  record Mute(long seconds, String note) {}
+  public record Mute(long seconds, String note) {}
 
-  record Resolve(String note) {}
+  public record Resolve(String note) {}
 
-  record Id(String id) {}
+  public record Id(String id) {}
 
-  record SetSwitch(Switch.Scope scope, String name, boolean on) {}
+  public record SetSwitch(Switch.Scope scope, String name, boolean on) {}
 
   /** Names a node or a monitor. */
-  record Named(String name) {}
+  public record Named(String name) {}
 
   /** One run of a node. */
-  record Run(int id) {}
+  public record Run(int id) {}
 
-  record EndSeen(int id, Origin.SeenEnd end) {}
+  public record EndSeen(int id, Origin.SeenEnd end) {}
 
-  record Expected(String name, ContainerRun run, long agoMillis) {}
+  public record Expected(String name, ContainerRun run, long agoMillis) {}
 
-  record Replace(String name, String with) {}
+  public record Replace(String name, String with) {}
 
-  record Recover(List<String> lost) {}
+  public record Recover(List<String> lost) {}
 
-  record DeleteReports(List<String> ids) {}
+  public record DeleteReports(List<String> ids) {}
 
   /** The number of the latest change, or of the present outage. */
-  record Numbered(long number) {}
+  public record Numbered(long number) {}
 
-  record Founded(boolean founded) {}
+  public record Founded(boolean founded) {}
 
-  record Deleted(long deleted) {}
+  public record Deleted(long deleted) {}
 
-  record Failure(String error) {}
+  public record Failure(String error) {}
 }

@@ -14,7 +14,7 @@ public record SetInfo(String name, int version, Instant appliedAt, List<Rule> ru
   /** A rule, and whom it alerts. */
   public record Rule(String name, Map<String, String> labels, boolean shadow) {}
 
-  static List<SetInfo> allOf(StoredRules installed) {
+  public static List<SetInfo> allOf(StoredRules installed) {
     List<SetInfo> sets = new ArrayList<>();
     for (NamedSet set : installed.sets()) {
       List<Rule> rules = new ArrayList<>();

@@ -95,7 +95,7 @@ public record Status(
     /** The figure that is 0 while it runs and can do no work, as when it has left the ledger. */
     public static final String TAKES_PART = "takesPart";
 
-    boolean works() {
+    public boolean works() {
       return up && figures.getOrDefault(TAKES_PART, 1).intValue() != 0;
     }
   }

@@ -5,12 +5,12 @@ import io.javalin.http.Context;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the query parameters of a story. */
-final class StoryParameters {
-  static final String PATH = "/api/v1/trace";
+public final class StoryParameters {
+  public static final String PATH = "/api/v1/trace";
 
   private StoryParameters() {}
 
-  static StoryQuery read(Context http) {
+  public static StoryQuery read(Context http) {
     try {
       return new StoryQuery(
           Query.text(http, "key"),

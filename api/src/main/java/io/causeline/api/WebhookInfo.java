@@ -1,7 +1,5 @@
 package io.causeline.api;
 
-import io.causeline.ledger.StoredWebhook;
-import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +8,4 @@ import org.jspecify.annotations.Nullable;
  * @param set null if it gets the news of every set
  * @param values whether it is sent the application's values
  */
-public record WebhookInfo(String id, String host, @Nullable String set, boolean values) {
-  static WebhookInfo of(StoredWebhook stored) {
-    URI url = URI.create(stored.url());
-    return new WebhookInfo(
-        stored.id(), url.getAuthority(), stored.set(), Receiver.takesValues(url));
-  }
-}
+public record WebhookInfo(String id, String host, @Nullable String set, boolean values) {}

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.api.server.ApiServer;
+import io.causeline.api.server.Turns;
+import io.causeline.api.server.WebGateway;
+import io.causeline.api.server.WebServer;
+import io.causeline.api.webhook.Notification;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
 import io.causeline.report.Event;

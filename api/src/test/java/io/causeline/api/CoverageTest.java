@@ -3,6 +3,7 @@ package io.causeline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.CheckedTimes.Span;
+import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.StoredRules;
 import io.causeline.report.Json;
 import io.causeline.report.NodeState;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.api.server.ApiServer;
+import io.causeline.api.server.HeldAnswers;
 import io.causeline.ledger.SkippedPositions;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.api.server.ApiServer;
 import io.causeline.report.Json;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.causeline.api.server.ApiServer;
+import io.causeline.api.server.LinkTemplate;
 import io.causeline.report.Report;
 import java.net.URI;
 import java.net.http.HttpClient;

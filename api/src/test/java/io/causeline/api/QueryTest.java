@@ -3,6 +3,7 @@ package io.causeline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.api.server.ApiServer;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;

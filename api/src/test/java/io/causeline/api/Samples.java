@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reports and gaps for tests. */
-final class Samples {
-  static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
+public final class Samples {
+  public static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
 
   private Samples() {}
 
@@ -26,7 +26,7 @@ final class Samples {
   }
 
   /** A request and its release, and an ack that forks off. The dock's clock is behind. */
-  static Report report(int number, String rule, String dock) {
+  public static Report report(int number, String rule, String dock) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("shipment", (long) number);
     fields.put("note", dock);
@@ -64,7 +64,7 @@ final class Samples {
   }
 
   /** A report that takes two things on trust, and has the dock's name wherever a value can be. */
-  static Report doubtful(int number, String dock) {
+  public static Report doubtful(int number, String dock) {
     Report plain = report(number, "paid", dock);
     return new Report(
         plain.id(),
@@ -107,15 +107,15 @@ final class Samples {
     return Json.MAPPER.convertValue(json, Report.class);
   }
 
-  static String id(int number) {
+  public static String id(int number) {
     return "%032x".formatted(number);
   }
 
-  static List<Report> reports(int first, int count, String rule) {
+  public static List<Report> reports(int first, int count, String rule) {
     return IntStream.range(first, first + count).mapToObj(it -> report(it, rule, "D-1")).toList();
   }
 
-  static Gap gap(String id, boolean open, List<String> rules) {
+  public static Gap gap(String id, boolean open, List<String> rules) {
     return new Gap(
         id,
         rules,
@@ -128,7 +128,7 @@ final class Samples {
         List.of());
   }
 
-  static Gap keyedGap(String id, int keys) {
+  public static Gap keyedGap(String id, int keys) {
     return gap(id, false, List.of("keyed"))
         .withKeys(
             IntStream.range(0, keys)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Findings;

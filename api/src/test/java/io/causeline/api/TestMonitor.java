@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
@@ -29,24 +30,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A real ledger of one voter, with the least around it that the API needs. */
-final class TestMonitor implements Backend, AutoCloseable {
-  volatile List<Gap> overdue = List.of();
+public final class TestMonitor implements Backend, AutoCloseable {
+  public volatile List<Gap> overdue = List.of();
 
-  static final InetSocketAddress ANY_PORT =
+  public static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   volatile String state = "checking";
   volatile long aheadMicros;
-  volatile int records = 9;
-  volatile int takesPart = 1;
-  volatile boolean hasTimeWindow;
+  public volatile int records = 9;
+  public volatile int takesPart = 1;
+  public volatile boolean hasTimeWindow;
   volatile @Nullable String problem;
 
   private final Member self;
   private final Ledger ledger;
 
   /** With other founders, which never run, it stays at its start. */
-  TestMonitor(Path dir, String... otherFounders) throws Exception {
+  public TestMonitor(Path dir, String... otherFounders) throws Exception {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       self = member("127.0.0.1:" + free.getLocalPort());
     }
@@ -62,11 +63,11 @@ final class TestMonitor implements Backend, AutoCloseable {
     }
   }
 
-  ApiServer serve(URI... webhooks) {
+  public ApiServer serve(URI... webhooks) {
     return ApiServer.start(new ApiConfig(ANY_PORT, null, List.of(webhooks)), this);
   }
 
-  void store(List<Report> reports, Gap... gaps) {
+  public void store(List<Report> reports, Gap... gaps) {
     ledger.submit(new Findings(reports, List.of(gaps), List.of(), Map.of(), Map.of())).join();
   }
 

@@ -3,6 +3,7 @@ package io.causeline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings;
 import java.nio.file.Path;

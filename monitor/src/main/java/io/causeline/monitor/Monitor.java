@@ -1,7 +1,7 @@
 package io.causeline.monitor;
 
 import io.causeline.api.ApiConfig;
-import io.causeline.api.ApiServer;
+import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.View;

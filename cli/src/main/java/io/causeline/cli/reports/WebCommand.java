@@ -2,7 +2,7 @@ package io.causeline.cli.reports;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
-import io.causeline.api.WebGateway;
+import io.causeline.api.server.WebGateway;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;

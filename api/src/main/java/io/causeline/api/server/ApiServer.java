@@ -1,0 +1,68 @@
+package io.causeline.api.server;
+
+import io.causeline.api.ApiConfig;
+import io.causeline.api.Backend;
+import io.causeline.api.PageAddress;
+import io.causeline.api.Refusal;
+import io.causeline.api.webhook.Webhooks;
+import io.causeline.ledger.security.RenewedCredentials;
+import io.javalin.Javalin;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one monitor's HTTP API, web page and metrics, and calls its webhooks. */
+public final class ApiServer implements AutoCloseable {
+  private final Javalin server;
+  private final Webhooks webhooks;
+
+  private ApiServer(Javalin server, Webhooks webhooks) {
+    this.server = server;
+    this.webhooks = webhooks;
+  }
+
+  public static ApiServer start(ApiConfig config, Backend backend) {
+    RenewedCredentials credentials = load(config.credentials());
+    if (credentials == null && !config.listen().getAddress().isLoopbackAddress()) {
+      throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
+    }
+    PageAddress page = new PageAddress(backend, credentials != null);
+    Webhooks webhooks = new Webhooks(config.webhooks(), backend, page);
+    PageFailover pages = new PageFailover(backend.ledger(), credentials != null);
+    Javalin server =
+        WebServer.start(
+            config.listen(),
+            credentials,
+            pages::origins,
+            routes -> {
+              routes.beforeMatched(KnownParameters.ROOT + "*", KnownParameters::require);
+              ReadRoutes reads = new ReadRoutes(backend, pages);
+              reads.addTo(routes);
+              WriteRoutes writes = new WriteRoutes(backend);
+              writes.addTo(routes, config.webhooks());
+              new LinkRoutes(backend.ledger(), page).addTo(routes, reads.turns, writes);
+              routes.get("/metrics", http -> Metrics.write(http, backend, webhooks, page));
+            });
+    webhooks.start();
+    return new ApiServer(server, webhooks);
+  }
+
+  private static @Nullable RenewedCredentials load(@Nullable Path folder) {
+    try {
+      return folder == null ? null : new RenewedCredentials(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public int port() {
+    return server.port();
+  }
+
+  @Override
+  public void close() {
+    webhooks.close();
+    server.stop();
+  }
+}

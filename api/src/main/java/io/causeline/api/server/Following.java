@@ -1,0 +1,213 @@
+package io.causeline.api.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.causeline.api.Backend;
+import io.causeline.api.Change;
+import io.causeline.api.EventStream;
+import io.causeline.api.Feed;
+import io.causeline.api.Guard;
+import io.causeline.api.Page;
+import io.causeline.api.Query;
+import io.causeline.api.Refusal;
+import io.causeline.api.Requests;
+import io.causeline.ledger.Codec;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredFindings.Written;
+import io.causeline.ledger.UnavailableException;
+import io.causeline.report.Gap;
+import io.javalin.http.Context;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request of a reader who waits for the feed. The overdue gap must reach it in time even if the
+ * ledger stands still, so that gap is also given out of turn, with the position that the reader
+ * has.
+ */
+final class Following {
+  private static final Logger LOG = LoggerFactory.getLogger(Following.class);
+  private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+
+  private final Backend backend;
+  private final Turns turns;
+  private final Context http;
+  private final long after;
+  private final String lineage;
+  private final Set<Gap> sentOutOfTurn = new HashSet<>();
+  private @Nullable Feed feed;
+
+  Following(Backend backend, Turns turns, Context http, long after) {
+    this.backend = backend;
+    this.turns = turns;
+    this.http = http;
+    this.after = after;
+    lineage = Feed.lineageOf(backend.ledger().view());
+  }
+
+  /**
+   * Returns the archive once this monitor is current, or none once it has the overdue gap to show.
+   */
+  static Optional<StoredFindings> awaitSomethingToGive(Backend backend) {
+    try {
+      return Optional.of(backend.ledger().archive().proven(() -> requireNoneUnstored(backend)));
+    } catch (UnavailableException stalled) {
+      if (backend.overdueGaps(0).isEmpty()) {
+        throw stalled;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static void requireNoneUnstored(Backend backend) {
+    if (!backend.overdueGaps(Long.MAX_VALUE).isEmpty()) {
+      throw new UnavailableException("the ledger has yet to store a gap");
+    }
+  }
+
+  /** Answers with one page, once there is a change or the wait is over. */
+  void answerWithPage(Duration wait, int limit) throws Exception {
+    // A reader that will wait anyway needs no entry of its own for the proof.
+    boolean idle = backend.ledger().view().sequence() <= after;
+    Feed open;
+    try {
+      open = open(idle ? backend.ledger().archiveFromNow() : archive(), this::interruptForOverdue);
+      open.await(wait);
+    } catch (UnavailableException stalled) {
+      http.json(overduePage(Long.MAX_VALUE, stalled));
+      return;
+    }
+    Optional<InputStream> page = Optional.empty();
+    while (page.isEmpty()) {
+      page = turns.answer(() -> open.json(limit).getBytes(UTF_8));
+    }
+    http.result(page.get());
+  }
+
+  /** The next page of the list of gaps. It does not wait for a change. */
+  Page gaps(int limit) throws InterruptedException {
+    try {
+      return open(archive(), () -> requireNoneUnstored(backend)).gaps(limit);
+    } catch (UnavailableException stalled) {
+      return overduePage(position(), stalled);
+    }
+  }
+
+  private Page overduePage(long readThrough, UnavailableException stalled)
+      throws InterruptedException {
+    List<Change> parts =
+        overdue(readThrough).stream().map(part -> Change.of(position(), part)).toList();
+    if (parts.isEmpty()) {
+      throw stalled;
+    }
+    // The reader will ask again at once.
+    Thread.sleep(Feed.LOOK_UP_MILLIS);
+    return new Page(parts, position(), /* more= */ true, lineage, /* stalled= */ true);
+  }
+
+  /** Answers with server-sent events, until this monitor stops being current. */
+  void answerWithStream() throws Exception {
+    http.header(EventStream.LINEAGE, lineage);
+    try {
+      Feed open = open(archive(), this::sendOverdue);
+      for (boolean changed = true;
+          open.lineage().equals(lineage);
+          changed = open.await(HEARTBEAT)) {
+        Guard.requireStillTrusted(http);
+        sendOverdue();
+        send(changed ? events(open) : input(EventStream.text(List.of())));
+      }
+    } catch (UnavailableException | Refusal | UncheckedIOException ended) {
+      LOG.debug("a stream ended; its reader resumes by position", ended);
+      if (feed == null && !(ended instanceof UncheckedIOException)) {
+        refuseUnlessOverdue(ended);
+      }
+    }
+  }
+
+  private void refuseUnlessOverdue(RuntimeException refusal) throws InterruptedException {
+    if (refusal instanceof UnavailableException) {
+      sendOverdue();
+    }
+    if (sentOutOfTurn.isEmpty()) {
+      throw refusal;
+    }
+    // The reader will ask again at once.
+    Thread.sleep(HEARTBEAT.toMillis() / 4);
+  }
+
+  private StoredFindings archive() {
+    return backend.ledger().archive();
+  }
+
+  private Feed open(StoredFindings archive, Runnable meanwhile) {
+    feed =
+        new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"), meanwhile)
+            .giving(Query.kinds(http));
+    return feed;
+  }
+
+  private long position() {
+    String ofReader = Query.text(http, "lineage");
+    return feed != null
+        ? feed.position()
+        : ofReader == null || ofReader.equals(lineage) ? after : 0;
+  }
+
+  private List<Gap> overdue(long position) {
+    return wantsGaps() ? backend.overdueGaps(position) : List.of();
+  }
+
+  private boolean wantsGaps() {
+    return Query.kinds(http).contains(Written.Kind.GAP);
+  }
+
+  private void interruptForOverdue() {
+    if (wantsGaps()) {
+      requireNoneUnstored(backend);
+    }
+  }
+
+  private void sendOverdue() {
+    List<StoredFindings.Change<Written>> parts =
+        overdue(position()).stream()
+            .filter(sentOutOfTurn::add)
+            .map(part -> new Written(Written.Kind.GAP, new String(Codec.write(part), UTF_8)))
+            .map(part -> new StoredFindings.Change<>(position(), part))
+            .toList();
+    if (!parts.isEmpty()) {
+      send(input(EventStream.text(parts)));
+    }
+  }
+
+  private InputStream events(Feed open) throws Exception {
+    return turns
+        .answer(() -> EventStream.text(open.written(Requests.PAGE_MOST)).getBytes(UTF_8))
+        .orElseGet(() -> input(EventStream.SIGN_OF_LIFE));
+  }
+
+  private void send(InputStream text) {
+    try (text) {
+      OutputStream out = http.contentType("text/event-stream").res().getOutputStream();
+      text.transferTo(out);
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static InputStream input(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,2 @@
+/** Serves the HTTP API, the web page and the metrics. */
+package io.causeline.api.server;

@@ -1,0 +1,214 @@
+package io.causeline.api.webhook;
+
+import io.causeline.api.Change;
+import io.causeline.api.Feed;
+import io.causeline.api.Page;
+import io.causeline.ledger.Audience;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.StoredWebhook;
+import io.causeline.ledger.View;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
+
+/**
+ * What one leader has still to post to one receiver. Cursors in the ledger stay behind all of it,
+ * so the next leader repeats and never skips. Gaps have their own, since some are held back.
+ */
+final class Backlog {
+  private static final int PAGE = 100;
+  private static final int PAGES_AT_ONCE = 100;
+  static final int TIMEOUT_SECONDS = 10;
+
+  /** With these a call stays under 1 MB, which is a common limit. */
+  static final int GAPS_PER_CALL = 400;
+
+  private static final String GAPS = "-gaps";
+
+  /** Only a ledger that has had an earlier format has these two. */
+  private static final String ASIDE = StoredWebhook.ASIDE;
+
+  private static final String GAPS_ASIDE = GAPS + ASIDE;
+
+  /** Not a position but a count, which the ledger keeps as it keeps the cursors. */
+  private static final String GIVEN_UP = "-given-up";
+
+  private final Ledger ledger;
+
+  /** For items that have been read before, so that it need not wait again. */
+  private final StoredFindings proven;
+
+  private final Audience audience;
+  private final String lineage;
+  private final String reportCursor;
+  private final String gapCursor;
+  private final LastingGaps lasting = new LastingGaps();
+  private final List<News> waiting = new ArrayList<>();
+  private final long reportsPosted;
+  private long read;
+  private long givenUp;
+
+  Backlog(Ledger ledger, String cursor, Audience audience) {
+    this.audience = audience;
+    this.ledger = ledger;
+    proven = ledger.archive().proven();
+    reportCursor = cursor;
+    gapCursor = cursor + GAPS;
+    View view = ledger.view();
+    lineage = Feed.lineageOf(view);
+    Map<String, Long> cursors = view.cursors();
+    reportsPosted =
+        Math.min(
+            cursors.getOrDefault(reportCursor, 0L),
+            cursors.getOrDefault(cursor + ASIDE, Long.MAX_VALUE));
+    long gapsPosted =
+        Math.min(
+            cursors.getOrDefault(gapCursor, Long.MAX_VALUE),
+            cursors.getOrDefault(cursor + GAPS_ASIDE, Long.MAX_VALUE));
+    read = Math.min(gapsPosted, reportsPosted);
+    givenUp = cursors.getOrDefault(cursor + GIVEN_UP, 0L);
+  }
+
+  /** How many things the receiver with this cursor has blamed, or were deleted first. */
+  static long missed(Ledger ledger, String cursor) {
+    View view = ledger.view();
+    return view.storage().missedBy(cursor).reports()
+        + view.storage().missedBy(cursor + GAPS).gaps()
+        + view.cursors().getOrDefault(cursor + GIVEN_UP, 0L);
+  }
+
+  void countGivenUp() {
+    givenUp++;
+  }
+
+  /** Whether the ledger has been recovered from older data, with its own cursors, since. */
+  boolean isOutdated() {
+    return !lineage.equals(Feed.lineageOf(ledger.view()));
+  }
+
+  /** The next things to post, at most {@code limit}. They stay here until they are removed. */
+  List<News> next(int limit, long nanos) throws InterruptedException {
+    if (waiting.isEmpty()) {
+      readFeed(nanos);
+      waiting.addAll(lasting.due(nanos));
+    }
+    int count = 0;
+    for (int gaps = 0; count < Math.min(limit, waiting.size()) && gaps < GAPS_PER_CALL; count++) {
+      gaps += waiting.get(count) instanceof News.OfGap ? 1 : 0;
+    }
+    return List.copyOf(waiting.subList(0, count));
+  }
+
+  void remove(int count) {
+    waiting.subList(0, count).clear();
+  }
+
+  /** Makes something that the cursors have passed the next to post. */
+  void takeBack(News item) {
+    waiting.add(0, item);
+  }
+
+  /** Whether neither a report nor a gap has this id. */
+  boolean isDeleted(String id) {
+    return proven.report(id).isEmpty() && proven.gap(id).isEmpty();
+  }
+
+  void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
+    long reports = before(waiting.stream().mapToLong(News::position), read);
+    long gaps = before(lasting.heldPositions(), reports);
+    // The count goes first, so that no crash leaves a thing passed and uncounted.
+    if (givenUp > 0) {
+      advance(reportCursor + GIVEN_UP, givenUp);
+    }
+    if (ledger.view().cursors().containsKey(reportCursor + ASIDE)) {
+      advance(reportCursor + ASIDE, reports);
+      advance(reportCursor + GAPS_ASIDE, gaps);
+    }
+    advance(gapCursor, gaps);
+    advance(reportCursor, reports);
+  }
+
+  private void readFeed(long nanos) throws InterruptedException {
+    if (read >= ledger.view().sequence()) {
+      return;
+    }
+    Feed feed = feedAfter(read, ledger.archive());
+    for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
+      Page page = feed.changes(PAGE);
+      // Read after the page, so that it knows every rule that the page names.
+      StoredRules rules = ledger.view().rules();
+      page.changes().stream().filter(it -> isWanted(it, rules)).forEach(it -> add(it, nanos));
+      read = page.next();
+    }
+  }
+
+  private boolean isWanted(Change change, StoredRules rules) {
+    if (change.report() != null) {
+      return audience.wantsReport(
+          change.report().rule(), change.report().settledAt(), change.report().triage(), rules);
+    } else if (change.suspect() != null) {
+      return audience.wantsSuspect(change.suspect().rule(), change.suspect().settledAt(), rules);
+    } else if (change.confirmed() != null) {
+      StoredFindings.Cleared suspect = change.confirmed().suspect();
+      return audience.wantsSuspect(suspect.rule(), suspect.settledAt(), rules);
+    } else if (change.cleared() != null) {
+      return audience.wantsSuspect(change.cleared().rule(), change.cleared().settledAt(), rules);
+    }
+    return audience.wantsGap(Objects.requireNonNull(change.gap()), rules);
+  }
+
+  private void add(Change change, long nanos) {
+    News news = newsOf(change);
+    if (news instanceof News.OfGap gap
+        ? lasting.admit(gap, nanos)
+        : change.position() > reportsPosted) {
+      waiting.add(news);
+    }
+  }
+
+  private static News newsOf(Change change) {
+    if (change.report() != null) {
+      return News.OfReport.of(change.position(), change.report());
+    } else if (change.suspect() != null) {
+      return News.OfSuspect.of(change.position(), change.suspect());
+    } else if (change.cleared() != null) {
+      return new News.OfCleared(change.position(), change.cleared().id());
+    } else if (change.confirmed() != null) {
+      return new News.OfConfirmed(change.position(), change.confirmed().suspect().id());
+    }
+    return News.OfGap.of(change.position(), Objects.requireNonNull(change.gap()));
+  }
+
+  /** Empty if it has been deleted, or has a later version, which is posted in its own turn. */
+  Optional<News> at(long position) {
+    return feedAfter(position - 1, proven).changes(1).changes().stream()
+        .filter(change -> change.position() == position)
+        .map(Backlog::newsOf)
+        .findAny();
+  }
+
+  private Feed feedAfter(long position, StoredFindings archive) {
+    return new Feed(ledger, archive, position, lineage)
+        .giving(EnumSet.allOf(StoredFindings.Written.Kind.class));
+  }
+
+  private static long before(LongStream positions, long most) {
+    return positions.map(position -> position - 1).reduce(most, Math::min);
+  }
+
+  private void advance(String cursor, long position)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (!isOutdated() && position > ledger.view().cursors().getOrDefault(cursor, -1L)) {
+      ledger.advanceCursor(cursor, position).get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}
