@@ -55,7 +55,8 @@ public final class Feed {
     this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;
   }
 
-  public Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition) {
+  public Feed(
+      Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition) {
     this(ledger, archive, position, lineageOfPosition, () -> {});
   }
 

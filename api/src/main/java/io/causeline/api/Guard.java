@@ -41,7 +41,8 @@ public final class Guard implements Handler {
   private final @Nullable RenewedCredentials tls;
   private final Supplier<List<String>> otherPages;
 
-  public Guard(String ownHost, @Nullable RenewedCredentials tls, Supplier<List<String>> otherPages) {
+  public Guard(
+      String ownHost, @Nullable RenewedCredentials tls, Supplier<List<String>> otherPages) {
     this.otherPages = otherPages;
     this.ownHost = ownHost;
     this.tls = tls;

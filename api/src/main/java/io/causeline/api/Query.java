@@ -125,7 +125,8 @@ public final class Query {
     return (int) number("limit", text(http, "limit"), usual, 1, most);
   }
 
-  public static long number(String name, @Nullable String value, long usual, long least, long most) {
+  public static long number(
+      String name, @Nullable String value, long usual, long least, long most) {
     if (value == null) {
       return usual;
     }

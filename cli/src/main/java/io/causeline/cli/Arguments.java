@@ -1,6 +1,6 @@
 package io.causeline.cli;
 
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** It lives in this module because every other is on its class path. */
 class ArchitectureTest {
@@ -27,9 +28,15 @@ class ArchitectureTest {
     slices().matching("io.causeline.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
-  @Test
-  void theEnginesPartsDependOneWay() {
-    slices().matching("io.causeline.engine.(**)").should().beFreeOfCycles().check(CLASSES);
+  /** The module's own package counts as one of them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"wire", "report", "rules", "engine", "ledger", "api", "monitor", "cli"})
+  void aModulesPackagesDependOneWay(String module) {
+    slices()
+        .matching("io.causeline.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAnyPackage(modules(module))));
   }
 
   /** Slices' owners and keys' owners meet only in messages, and verdicts know of no monitor. */

@@ -13,7 +13,7 @@ import io.causeline.cli.cluster.LocalCluster;
 import io.causeline.cli.cluster.Ports;
 import io.causeline.cli.cluster.Processes;
 import io.causeline.cli.terminal.Exit;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.wire.protocol.Credentials;

@@ -6,7 +6,7 @@ import io.causeline.cli.cluster.Home;
 import io.causeline.cli.cluster.LocalCluster;
 import io.causeline.cli.cluster.Ports;
 import io.causeline.cli.cluster.Processes;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.wire.protocol.LocalUser;
 import java.io.IOException;
 import java.net.URI;

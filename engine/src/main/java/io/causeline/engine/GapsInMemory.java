@@ -2,9 +2,9 @@ package io.causeline.engine;
 
 import io.causeline.engine.host.Situation;
 import io.causeline.report.Gap;
+import io.causeline.report.Judged;
 import io.causeline.report.NodeState;
 import io.causeline.report.coverage.GapList;
-import io.causeline.report.coverage.Judged;
 import io.causeline.report.coverage.LateChecks;
 import io.causeline.report.coverage.Reviews;
 import java.util.ArrayList;

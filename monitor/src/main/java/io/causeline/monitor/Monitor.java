@@ -8,6 +8,7 @@ import io.causeline.ledger.View;
 import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.ledger.service.RaftLedger;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Surroundings;

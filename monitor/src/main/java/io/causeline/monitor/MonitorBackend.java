@@ -9,6 +9,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

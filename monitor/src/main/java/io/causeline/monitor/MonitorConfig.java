@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.monitor.peer.MonitorState;
 import java.net.URI;
 import java.nio.file.Path;

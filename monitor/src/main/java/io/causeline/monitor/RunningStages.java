@@ -6,6 +6,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.net.AgentConnection;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.net.SendTiming;
 import io.causeline.monitor.net.Sockets;

@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;

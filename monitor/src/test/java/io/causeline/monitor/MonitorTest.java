@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchIOException;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;

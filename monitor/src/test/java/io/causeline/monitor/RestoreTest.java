@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Status;
 import io.causeline.api.Switch;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;

@@ -9,6 +9,7 @@ import io.causeline.api.ApiClient;
 import io.causeline.api.RuleFile;
 import io.causeline.api.SetsClient;
 import io.causeline.ledger.SetVersion;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;

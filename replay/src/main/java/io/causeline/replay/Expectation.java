@@ -6,7 +6,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
-import io.causeline.rules.Spelling;
+import io.causeline.rules.classes.Spelling;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -9,7 +9,7 @@ import io.causeline.rules.Durations;
 import io.causeline.rules.Limits;
 import io.causeline.rules.Literals;
 import io.causeline.rules.RuleException;
-import io.causeline.rules.Spelling;
+import io.causeline.rules.classes.Spelling;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.TypeNames;
 import java.util.ArrayList;

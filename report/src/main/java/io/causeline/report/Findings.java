@@ -2,7 +2,6 @@ package io.causeline.report;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.causeline.report.coverage.Judged;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,6 +1,7 @@
 package io.causeline.rules;
 
 import io.causeline.rules.RuleException.Problem;
+import io.causeline.rules.classes.Spelling;
 import io.causeline.rules.syntax.RulesParser;
 import io.causeline.rules.syntax.RulesParser.ActorContext;
 import io.causeline.rules.syntax.RulesParser.ClauseContext;

@@ -7,6 +7,7 @@ import io.causeline.rules.classes.Fields.Reach;
 import io.causeline.rules.classes.Holds;
 import io.causeline.rules.classes.Kinds;
 import io.causeline.rules.classes.MessageTypes;
+import io.causeline.rules.classes.Spelling;
 import io.causeline.rules.syntax.RulesParser;
 import io.causeline.rules.syntax.RulesParser.ActorContext;
 import io.causeline.rules.syntax.RulesParser.FieldContext;

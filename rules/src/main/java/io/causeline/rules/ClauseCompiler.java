@@ -2,6 +2,7 @@ package io.causeline.rules;
 
 import static io.causeline.rules.Clause.NONE;
 
+import io.causeline.rules.classes.Spelling;
 import io.causeline.rules.syntax.RulesParser.ActorContext;
 import io.causeline.rules.syntax.RulesParser.ClauseContext;
 import io.causeline.rules.syntax.RulesParser.ModifierContext;

@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import io.causeline.rules.classes.Spelling;
 import io.causeline.rules.syntax.RulesParser.ActorContext;
 import io.causeline.rules.syntax.RulesParser.FieldContext;
 import io.causeline.rules.syntax.RulesParser.FieldPathContext;

@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import io.causeline.rules.classes.Spelling;
 import io.causeline.rules.syntax.RulesParser.FieldPathContext;
 import io.causeline.rules.syntax.RulesParser.FileContext;
 import io.causeline.rules.syntax.RulesParser.HashingContext;

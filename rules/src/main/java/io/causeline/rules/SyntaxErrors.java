@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import io.causeline.rules.classes.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.causeline.cli.cluster;
 
 import io.causeline.api.Refusal;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;

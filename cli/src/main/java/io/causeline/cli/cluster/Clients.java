@@ -1,7 +1,7 @@
 package io.causeline.cli.cluster;
 
 import io.causeline.api.ApiClient;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.causeline.cli.cluster;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;

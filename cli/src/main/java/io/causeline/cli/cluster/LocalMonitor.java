@@ -1,6 +1,6 @@
 package io.causeline.cli.cluster;
 
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.wire.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package io.causeline.cli.cluster;
 import io.causeline.api.Refusal;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -16,7 +16,7 @@ import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Size;
 import io.causeline.cli.terminal.Text;
 import io.causeline.ledger.ReportSearch;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import io.causeline.rules.RuleException;

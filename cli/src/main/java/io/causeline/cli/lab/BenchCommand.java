@@ -9,7 +9,7 @@ import io.causeline.cli.cluster.ScratchCluster;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Size;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.report.Json;
 import io.causeline.workload.RuleFile;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.causeline.cli.lab;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.truth.TimeServer;
 import io.causeline.truth.TruthClock;
 import io.causeline.verifier.Shipping;

@@ -4,7 +4,7 @@ import io.causeline.api.Refusal;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.verifier.Shipping;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -5,7 +5,7 @@ import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.rules.RuleException;
 import io.causeline.simulator.Deaths;

@@ -6,7 +6,7 @@ import io.causeline.cli.cluster.Home;
 import io.causeline.cli.rules.CheckedRules;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.simulator.Tap;

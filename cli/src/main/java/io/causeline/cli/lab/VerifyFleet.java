@@ -4,7 +4,7 @@ import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
 import io.causeline.cli.terminal.Text;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.simulator.FleetCollector;
 import io.causeline.simulator.Simulation;
 import io.causeline.truth.TimeServer;

@@ -12,7 +12,7 @@ import io.causeline.cli.cluster.ScratchCluster;
 import io.causeline.cli.reports.ReportText;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.workload.RuleFile;
 import java.io.IOException;
 import java.nio.file.Path;

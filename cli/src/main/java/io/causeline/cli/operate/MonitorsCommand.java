@@ -7,7 +7,7 @@ import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
 import io.causeline.ledger.Changes;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;

@@ -12,7 +12,7 @@ import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Size;
 import io.causeline.cli.terminal.Text;
 import io.causeline.ledger.NamedSet;
-import io.causeline.monitor.MonitorAddress;
+import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

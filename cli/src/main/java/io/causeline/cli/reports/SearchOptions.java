@@ -5,7 +5,7 @@ import io.causeline.api.Refusal;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Report;
-import io.causeline.rules.Spelling;
+import io.causeline.rules.classes.Spelling;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;

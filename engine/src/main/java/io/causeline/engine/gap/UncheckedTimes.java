@@ -4,7 +4,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.report.coverage.JudgedRule;
+import io.causeline.report.JudgedRule;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.causeline.engine.story;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
-import io.causeline.rules.Spelling;
+import io.causeline.rules.classes.Spelling;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import java.util.Objects;

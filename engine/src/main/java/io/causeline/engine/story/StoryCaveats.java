@@ -4,7 +4,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.StoryQuery;
-import io.causeline.rules.Spelling;
+import io.causeline.rules.classes.Spelling;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Elements;
 import io.causeline.wire.TraceFields;

@@ -27,7 +27,7 @@ public final class NativeLibraries {
   }
 
   /** Only a process's first call counts. Any Netty that is loaded later uses the same folder. */
-  static synchronized void loadFrom(Path dir) throws IOException {
+  public static synchronized void loadFrom(Path dir) throws IOException {
     if (loaded) {
       return;
     }

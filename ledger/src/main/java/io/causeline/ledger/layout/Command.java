@@ -15,7 +15,6 @@ import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.ledger.disk.DiskRoom;
-import io.causeline.ledger.store.State;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

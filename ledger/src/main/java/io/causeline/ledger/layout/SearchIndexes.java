@@ -26,7 +26,8 @@ public final class SearchIndexes {
   private final String space;
   private final Function<String, Optional<Report>> find;
 
-  public SearchIndexes(Database.Reading reading, String space, Function<String, Optional<Report>> find) {
+  public SearchIndexes(
+      Database.Reading reading, String space, Function<String, Optional<Report>> find) {
     this.reading = reading;
     this.space = space;
     this.find = find;

@@ -9,7 +9,6 @@ import io.causeline.ledger.group.ReplicaStatus;
 import io.causeline.ledger.group.Voter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

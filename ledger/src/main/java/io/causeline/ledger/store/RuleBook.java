@@ -82,7 +82,8 @@ public record RuleBook(
         old = RuleTags.NONE;
       }
       RuleTags next = edit.tags().getOrDefault(rule.name(), RuleTags.NONE);
-      tags.put(rule.name(), old == null ? next : next.after(old, now, keepsAlerts, keepsQuietTimes));
+      tags.put(
+          rule.name(), old == null ? next : next.after(old, now, keepsAlerts, keepsQuietTimes));
     }
     while (tags.size() > Math.max(TAGS_KEPT, edit.rules().size())) {
       tags.remove(tags.keySet().iterator().next());

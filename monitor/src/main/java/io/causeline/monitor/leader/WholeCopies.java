@@ -4,7 +4,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
-import io.causeline.monitor.peer.CopyCounts;
+import io.causeline.monitor.checkpoint.CopyCounts;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.UnreachableMembers;
 import java.util.HashMap;

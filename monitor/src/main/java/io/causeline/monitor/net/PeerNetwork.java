@@ -2,7 +2,6 @@ package io.causeline.monitor.net;
 
 import io.causeline.ledger.security.KnownAddresses;
 import io.causeline.ledger.security.Loopback;
-import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.wire.ByteReader;

@@ -4,7 +4,7 @@ import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.monitor.peer.CopyCounts;
+import io.causeline.monitor.checkpoint.CopyCounts;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.Cause;

@@ -2,6 +2,8 @@ package io.causeline.report.coverage;
 
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;
+import io.causeline.report.Judged;
+import io.causeline.report.JudgedRule;
 import io.causeline.report.Times;
 import java.time.Instant;
 import java.util.Collection;

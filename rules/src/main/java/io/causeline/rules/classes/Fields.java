@@ -1,6 +1,5 @@
 package io.causeline.rules.classes;
 
-import io.causeline.rules.Spelling;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.HarmlessMethods;

@@ -1,8 +1,9 @@
-package io.causeline.monitor.peer;
+package io.causeline.monitor.checkpoint;
 
 import io.causeline.api.Status;
 import io.causeline.ledger.View;
-import io.causeline.monitor.checkpoint.Keeper;
+import io.causeline.monitor.peer.ChainTip;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import java.util.Collection;

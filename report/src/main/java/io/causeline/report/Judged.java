@@ -1,7 +1,5 @@
-package io.causeline.report.coverage;
+package io.causeline.report;
 
-import io.causeline.report.Gap;
-import io.causeline.report.Times;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +14,7 @@ import java.util.function.Function;
  * @param pass when this pass took over, from another owner or from the pass that it checks again
  * @param replacesFrom the gaps that have changed since this time rest on the passes before it
  * @param looksAgain whether it may have decided triggers that those have left unchecked
- * @param seen the ledger had this many {@link Reviews#statements} when it was made
+ * @param seen the ledger had this many {@code Reviews.statements} when it was made
  * @param through every key has been judged through this time
  * @param rules by name, those that are on
  */

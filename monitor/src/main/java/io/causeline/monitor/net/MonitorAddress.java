@@ -1,4 +1,4 @@
-package io.causeline.monitor;
+package io.causeline.monitor.net;
 
 import io.causeline.ledger.Member;
 import java.net.InetAddress;
@@ -51,13 +51,13 @@ public record MonitorAddress(String host, int port) {
     return port + 3;
   }
 
-  Member member() {
+  public Member member() {
     String at = host + ":";
     return new Member(
         toString(), at + ledgerPort(), at + agentPort(), at + peerPort(), at + httpPort());
   }
 
-  static boolean isLoopback(String host) {
+  public static boolean isLoopback(String host) {
     try {
       return InetAddress.getByName(host).isLoopbackAddress();
     } catch (UnknownHostException e) {

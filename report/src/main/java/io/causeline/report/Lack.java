@@ -1,4 +1,4 @@
-package io.causeline.report.coverage;
+package io.causeline.report;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.causeline.rules;
+package io.causeline.rules.classes;
 
 import java.util.Collection;
 import java.util.Comparator;
