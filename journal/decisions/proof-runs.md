@@ -9,4 +9,3 @@ They were written before the runs. [The last runs](many-machines.md) answered no
 2. **Do real JVMs on separate machines behave as their tapes do?** A hundred Pekko JVMs at 3,750 messages a second each need over a hundred cores. Each machine has 4, so that a successor has two of its own.
 3. **Do a thousand clocks, links and crowded cores spoil it?** One machine can only imitate those.
 
-Each run also says [where the time goes](where-the-time-goes.md), and how far the system can be pushed.

@@ -61,6 +61,7 @@ public record Outcome(
     long delayMaxMs,
     boolean watched,
     List<RuleOutcome> rules,
+    List<Period> periods,
     List<LateSpan> lateSpans,
     List<String> details) {
 
@@ -71,6 +72,16 @@ public record Outcome(
    */
   public record RuleOutcome(
       String name, long triggers, long violated, long violations, long reported, long unchecked) {}
+
+  /** The triggers of 10 s from that second of the log on, and the violations that settled then. */
+  public record Period(
+      int second,
+      long triggers,
+      long unchecked,
+      long violations,
+      long reportedInTime,
+      long reported,
+      long suspected) {}
 
   /** From a late violation's settling to the first word of it, in the log's time. */
   public record LateSpan(Instant settledAt, Instant seenAt) {}

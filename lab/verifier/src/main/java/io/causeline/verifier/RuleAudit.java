@@ -186,6 +186,8 @@ final class RuleAudit {
     Clause clause = inquiry.plan.clause();
     Trigger trigger = inquiry.trigger;
     into.triggers++;
+    Periods.Counts period = periodAt(desk.run().time(trigger.event()), into);
+    period.triggers++;
     int later = desk.lostMachines().isOfLaterFlow(trigger.event()) ? 1 : 0;
     into.laterTriggers += later;
     // A gap for one trigger is only an instant long, so the log's time can miss it.
@@ -196,6 +198,7 @@ final class RuleAudit {
       return false;
     }
     into.unchecked++;
+    period.unchecked++;
     if (timeline.isBeyondChecking(trigger.event())
         || standingGaps.covers(clause, trigger, desk.tolerance(), left -> left == null)) {
       into.neverChecked++;
@@ -343,6 +346,8 @@ final class RuleAudit {
     long settledAt = first.breach.settledAt();
     long toldAt = firstSeen(gapsEverSeen, clause, ways);
     into.violations++;
+    Periods.Counts period = periodAt(settledAt, into);
+    period.violations++;
     Report suspect = report == null ? suspected.get(first.violation()) : null;
     if (desk.lostMachines().allArrived(first.ownEvents)) {
       into.arrived++;
@@ -367,12 +372,15 @@ final class RuleAudit {
     if (report != null) {
       into.reported++;
       into.reportedInTime += inTime ? 1 : 0;
+      period.reported++;
+      period.reportedInTime += inTime ? 1 : 0;
       toldAt = Math.min(toldAt, timeline.seenAt(report));
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (ways.stream()
         .anyMatch(way -> standingGaps.leavesUnchecked(clause, way.trigger, desk.tolerance()))) {
       into.underGap++;
       into.suspected += suspect != null ? 1 : 0;
+      period.suspected += suspect != null ? 1 : 0;
       into.underGapByStreams +=
           desk.strands().causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {
@@ -391,6 +399,10 @@ final class RuleAudit {
           toldAt,
           () -> describe(clause, first) + ": " + what + " came after " + delay / 1_000 + " ms");
     }
+  }
+
+  private Periods.Counts periodAt(long micros, Tally of) {
+    return of.periods.at(micros - desk.run().startMicros);
   }
 
   private long firstSeen(Coverage gaps, Clause clause, List<Found> ways) {

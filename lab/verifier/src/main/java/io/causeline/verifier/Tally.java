@@ -45,6 +45,7 @@ final class Tally {
   long nearCutLogs;
   final LongArrayList delays = new LongArrayList();
   final List<RuleOutcome> rules = new ArrayList<>();
+  final Periods periods = new Periods();
 
   /** For each late violation, when it settled and when it was first told. */
   private final LongArrayList lateTimes = new LongArrayList();
@@ -90,6 +91,7 @@ final class Tally {
     nearCutLogs += later.nearCutLogs;
     delays.addAll(later.delays);
     rules.addAll(later.rules);
+    periods.add(later.periods);
     lateTimes.addAll(later.lateTimes);
     later.failures.forEach((kind, count) -> failures.merge(kind, count, Long::sum));
     later.details.forEach(
@@ -133,6 +135,7 @@ final class Tally {
         delayMillis(1),
         watched,
         List.copyOf(rules),
+        periods.list(),
         lateSpans(),
         details.values().stream().flatMap(List::stream).sorted().toList());
   }

@@ -46,6 +46,18 @@ class LostMachinesTest {
     assertThat(outcome.arrivedToldShare()).isEqualTo(1);
   }
 
+  @Test
+  void eachTenSecondsAreCountedApart() throws Exception {
+    for (long at : new long[] {5, 6, 41}) {
+      now = second(at);
+      west.rootSend(ping, at);
+    }
+
+    assertThat(check().periods())
+        .containsExactly(
+            new Outcome.Period(0, 2, 2, 2, 0, 0, 0), new Outcome.Period(30, 1, 0, 1, 0, 0, 0));
+  }
+
   /** With no report, and a gap up to second 23. */
   private Outcome check() throws Exception {
     west.close();
