@@ -520,6 +520,12 @@ public final class ApiClient {
     return parse(connection.call(path, null, READ_TIMEOUT, PATIENCE), type);
   }
 
+  /** A read, which is a POST if it has a body. */
+  public JsonNode ask(String path, @Nullable Object body) {
+    var post = body == null ? null : new Connection.Post(body, null);
+    return parse(connection.call(path, post, READ_TIMEOUT, PATIENCE), JsonNode.class);
+  }
+
   /** Each attempt says what it has read, so that none can undo a later change if it is delayed. */
   byte[] write(String path, Object body) {
     long id = ThreadLocalRandom.current().nextLong();

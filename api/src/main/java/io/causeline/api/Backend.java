@@ -7,6 +7,7 @@ import io.causeline.ledger.StoredRules;
 import io.causeline.report.Gap;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
+import io.causeline.report.study.Study;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ public interface Backend {
    * Returns within a few seconds, with only the story's progress if need be. That names the job.
    */
   Story story(StoryQuery query, @Nullable String job);
+
+  /** The same for a study, whose progress is a {@code Progress}. */
+  Record study(Study study, @Nullable String job);
 
   /**
    * Compiles and installs a set's file, and waits until it is acknowledged. A bad file changes

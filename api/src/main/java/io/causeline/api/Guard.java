@@ -68,7 +68,7 @@ public final class Guard implements Handler {
     http.header("Referrer-Policy", "no-referrer");
     boolean changes = !Set.of(HandlerType.GET, HandlerType.HEAD).contains(http.method());
     if (tls != null) {
-      checkRole(roleOf(http, tls), http, changes);
+      checkRole(roleOf(http, tls), http, changes && !http.path().equals(StudiesClient.TRY));
     } else {
       checkUser(http);
       checkHost(http);

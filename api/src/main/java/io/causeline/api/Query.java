@@ -137,7 +137,7 @@ public final class Query {
     return number;
   }
 
-  static @Nullable Instant time(Context http, String name) {
+  public static @Nullable Instant time(Context http, String name) {
     String value = filter(http, name);
     if (value == null) {
       return null;

@@ -16,6 +16,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
+import io.causeline.report.study.Study;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -74,6 +75,11 @@ public final class TestMonitor implements Backend, AutoCloseable {
   @Override
   public Ledger ledger() {
     return ledger;
+  }
+
+  @Override
+  public Record study(Study study, @Nullable String job) {
+    throw Refusal.unavailable("this monitor keeps no records");
   }
 
   @Override

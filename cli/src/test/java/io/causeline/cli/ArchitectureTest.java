@@ -55,7 +55,8 @@ class ArchitectureTest {
     "gap, host plan protocol loss order",
     "judge, host plan protocol loss state order chain gap",
     "owner, host plan protocol loss state order gap judge",
-    "story, host plan protocol slice loss order chain"
+    "story, host plan protocol slice loss order chain",
+    "past, host protocol pieces story"
   })
   void eachPartOfTheEngineUsesOnlyTheStagesBeforeIt(String part, String allowed) {
     noClasses()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.api.ApiClient;
+import io.causeline.api.StudiesClient;
 import io.causeline.cli.cluster.Clients;
 import io.causeline.cli.cluster.LocalCluster;
 import io.causeline.cli.cluster.Processes;
@@ -14,6 +15,9 @@ import io.causeline.report.Story;
 import io.causeline.report.Story.Outcome;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
+import io.causeline.report.study.Period;
+import io.causeline.report.study.Study;
+import io.causeline.report.study.Tried;
 import io.causeline.rules.RuleSets;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.Field;
@@ -155,6 +159,39 @@ class TraceIT {
   }
 
   @Test
+  @Order(1)
+  void aTrialOfTheInstalledRulesFindsExactlyTheirReports() throws Exception {
+    assertTrialFindsTheReports();
+    Path draft = scratch.resolve("draft.rules");
+    Files.writeString(
+        draft,
+        """
+        rule booked { when Dock receives RequestRelease(shipment: s)
+          must be preceded by Shipment receives Book(shipment: s) within 1h }
+        rule unseen { never Gateway sends Book }
+        """);
+    assertThat(causeline("rules", "try", draft).succeeded())
+        .containsPattern("booked +\\d+ triggers: \\d+ held\n")
+        .contains("cannot be judged: `Gateway sends Book` was not recorded")
+        .doesNotContain("violated");
+    Packaged.Result bad = causeline("rules", "try", draft, "--since=soon");
+    assertThat(bad.exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(bad.err()).contains("since: a time is a number and its unit");
+  }
+
+  private static void assertTrialFindsTheReports() {
+    var rules =
+        new Study.OfRules("all", reader.sets().file("default", null).text(), Period.ofLast("1h"));
+    Tried tried = new StudiesClient(reader, progress -> {}).tryRules(rules);
+
+    assertThat(tried.rules()).hasSize(20).allMatch(it -> it.cannotBeJudged() == null);
+    assertThat(tried.rules().stream().flatMap(it -> it.violations().stream()))
+        .extracting(Tried.Violation::id)
+        .isNotEmpty()
+        .hasSameElementsAs(reader.reports().stream().map(Report::id).toList());
+  }
+
+  @Test
   @Order(2)
   void aBusyActorComesInPages() {
     StoryQuery query = StoryQuery.ofActor("Bank/0", "1h");
@@ -215,6 +252,7 @@ class TraceIT {
 
     killTwo();
     assertAllAreToldAsBefore();
+    assertTrialFindsTheReports();
   }
 
   @Test

@@ -7,11 +7,13 @@ import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Owners;
+import io.causeline.engine.host.PastSlice;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.SpareTime;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.Counts;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.pieces.Piece;
@@ -78,6 +80,7 @@ public final class Engine {
   private Map<String, RuleCounts> counts = Map.of();
   private Set<String> openLosses = Set.of();
   private List<Outage> outages = List.of();
+  private ForgottenNodes forgotten = ForgottenNodes.NONE;
   private Map<String, Set<String>> unknownNames = Map.of();
   private long time;
   private final long[] vouchedThrough = new long[Keys.PARTITIONS];
@@ -180,6 +183,11 @@ public final class Engine {
     @Override
     public boolean fetchMissing(long slice, List<NodeState> missing) {
       return true;
+    }
+
+    @Override
+    public @Nullable PastSlice past(long slice) {
+      return config.pastSlices.apply(slice);
     }
 
     @Override
@@ -301,11 +309,17 @@ public final class Engine {
 
   /** Takes batches of nodes in the roster, in any order. */
   public void ingest(List<byte[]> batches) {
-    for (byte[] batch : batches) {
-      InMemory piece = new InMemory(batch);
-      pieces.add(piece);
-      peers.take(piece.header());
-    }
+    batches.stream().map(InMemory::new).forEach(piece -> ingest(piece, piece.header));
+  }
+
+  /** The same for a piece whose bytes need not stay in memory. */
+  public void ingest(Piece piece, BatchHeader whole) {
+    pieces.add(piece);
+    peers.take(whole);
+  }
+
+  public void forgotten(ForgottenNodes latest) {
+    forgotten = latest;
   }
 
   /** Makes the disks lose the pieces of the slice that holds a time. */
@@ -351,6 +365,8 @@ public final class Engine {
       }
     }
     long needed = monitors.stream().mapToLong(monitor -> monitor.keys.waitsFrom()).min().orElse(0);
+    // No node returns to the past.
+    needed = config.pastSlices.apply(Slices.of(time)) == null ? needed : time;
     // A key that still waits may ask about the time before its own, as on a real monitor.
     merged.through.forEach((partition, through) -> vouchedThrough[partition] = through);
     needed = Math.min(needed, Arrays.stream(vouchedThrough).min().orElseThrow());
@@ -409,8 +425,17 @@ public final class Engine {
       StoryQuery query,
       CapturePlan captured,
       Function<Function<byte[], List<byte[]>>, Sources> sources) {
-    return new Telling(query, situation(), captured, 0)
-        .tell(sources.apply(message -> monitors.stream().map(it -> it.answer(message)).toList()));
+    return new Telling(query, situation(), captured, 0).tell(sources.apply(this::askAll));
+  }
+
+  /** Every monitor's answer to a message for its {@link Respondent}. */
+  List<byte[]> askAll(byte[] message) {
+    return monitors.stream().map(it -> it.answer(message)).toList();
+  }
+
+  /** As {@link KeyOwner#counted}, of all monitors together. */
+  public long counted(String rule, Counts.Kind kind) {
+    return monitors.stream().mapToLong(monitor -> monitor.keys.counted(rule, kind)).sum();
   }
 
   /** How many receives have been linked. */
@@ -465,7 +490,7 @@ public final class Engine {
         time,
         time,
         roster,
-        ForgottenNodes.NONE,
+        forgotten,
         outages,
         rules,
         checkedThrough,

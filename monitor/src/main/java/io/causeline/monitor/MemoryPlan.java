@@ -68,6 +68,11 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return ofFreeHeap(0.06);
   }
 
+  /** For trials, maps and suggestions, while they run. */
+  long studyBytes() {
+    return ofFreeHeap(0.3);
+  }
+
   /** How many pieces the heap has room to index. */
   long pieces() {
     return ofFreeHeap(0.1) / PieceStore.PIECE_BYTES;

@@ -135,6 +135,7 @@ public final class Monitor implements AutoCloseable {
             () -> stages().status(),
             view -> stages().overdue(view),
             (query, job) -> stages().story(query, job),
+            (study, job) -> stages().study(study, job),
             from -> stages().phases(from));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
   }

@@ -16,6 +16,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.PeerGaps;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
+import io.causeline.report.study.Study;
 import io.causeline.wire.Digest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ final class MonitorBackend implements Backend {
   private final Supplier<Status> status;
   private final Function<View, ShownOverdue> overdue;
   private final BiFunction<StoryQuery, @Nullable String, Story> stories;
+  private final BiFunction<Study, @Nullable String, Record> studies;
   private final LongFunction<String> phases;
 
   MonitorBackend(
@@ -41,9 +43,11 @@ final class MonitorBackend implements Backend {
       Supplier<Status> status,
       Function<View, ShownOverdue> overdue,
       BiFunction<StoryQuery, @Nullable String, Story> stories,
+      BiFunction<Study, @Nullable String, Record> studies,
       LongFunction<String> phases) {
     this.phases = phases;
     this.stories = stories;
+    this.studies = studies;
     this.ledger = ledger;
     sets = new SetEditor(ledger);
     this.clock = clock;
@@ -74,6 +78,11 @@ final class MonitorBackend implements Backend {
   @Override
   public Story story(StoryQuery query, @Nullable String job) {
     return stories.apply(query, job);
+  }
+
+  @Override
+  public Record study(Study study, @Nullable String job) {
+    return studies.apply(study, job);
   }
 
   @Override

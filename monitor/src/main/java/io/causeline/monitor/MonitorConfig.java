@@ -70,9 +70,9 @@ public record MonitorConfig(
     if (archiveBytes < DISK_BYTES_MIN) {
       throw new IllegalArgumentException("the archive needs at least 16m of disk");
     }
-    if (archiveAge.toHours() < 1 || archiveAge.toDays() > ARCHIVE_DAYS_MAX) {
+    if (archiveAge.isNegative() || archiveAge.toDays() > ARCHIVE_DAYS_MAX) {
       throw new IllegalArgumentException(
-          "the archive's age must be between 1 hour and " + ARCHIVE_DAYS_MAX + " days");
+          "the archive's age must be between 0 and " + ARCHIVE_DAYS_MAX + " days");
     }
     if (archiveCopies < 1 || archiveCopies > MonitorState.COPIES) {
       throw new IllegalArgumentException(

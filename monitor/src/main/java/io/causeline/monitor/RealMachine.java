@@ -174,6 +174,8 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.guard = lookout;
     settings.timeIsReal = true;
     settings.slicesMove = true;
+    settings.archiving =
+        config.archiveAge().isZero() ? EngineConfig.Archiving.NONE : EngineConfig.Archiving.ALL;
     settings.archiveCopies = config.archiveCopies();
     settings.archiveBytes = config.archiveBytes();
     settings.archiveMicros = config.archiveAge().toMillis() * 1_000;

@@ -19,8 +19,10 @@ import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.runaway.Gauges;
 import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.story.Stories;
+import io.causeline.monitor.study.Studies;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
+import io.causeline.report.study.Study;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -48,6 +50,7 @@ final class RunningStages implements AutoCloseable {
   private final Stages stages;
   private final StatusPage statusPage;
   private final Stories stories;
+  private final Studies studies;
   private final AtomicLongArray bytesSent = new AtomicLongArray(Topic.values().length);
   private Runnable leave = () -> {};
 
@@ -96,6 +99,10 @@ final class RunningStages implements AutoCloseable {
           keep(
               stages.tellStories(
                   workers.pool("stories", Stories.TELLERS), workers.pool("story-reader", 1)));
+      var means =
+          new Studies.Means(
+              stages.heap, memory.studyBytes(), config.threads(), workers.sparePool("studies"));
+      studies = new Studies(stages.around, stories, means);
       String host = config.bindHost();
       AgentConnection.listen(sockets, host, config.self().agentPort(), stages.intake());
       network.listen(host, config.self().peerPort(), receiver(stages));
@@ -133,6 +140,10 @@ final class RunningStages implements AutoCloseable {
 
   Story story(StoryQuery query, @Nullable String job) {
     return stories.tell(query, job);
+  }
+
+  Record study(Study study, @Nullable String job) {
+    return studies.answer(study, job);
   }
 
   ShownOverdue overdue(View view) {

@@ -11,6 +11,7 @@ import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldRules;
 import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
 import io.causeline.rules.RuleSets;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +56,8 @@ final class SetEditor {
   private static SetEdit edit(SetFile file, View view) throws RuleException {
     StoredRules installed = view.rules();
     RuleSets next = RuleSets.compile(installed.texts(), file.set(), file.name(), file.text());
-    if (!file.removes() && next.of(file.set()).rules().isEmpty()) {
+    RuleSet own = next.of(file.set());
+    if (!file.removes() && own.rules().isEmpty() && own.shown().isEmpty()) {
       throw Refusal.badInput(
           file.name() + " holds no rule; to remove all rules, use 'rules clear'");
     }

@@ -78,6 +78,12 @@ final class Workers implements AutoCloseable {
             .execute(task);
   }
 
+  /** Starts every task at once, on threads that yield to all others. */
+  Executor sparePool(String name) {
+    pools.add(Executors.newCachedThreadPool(factory(name, Thread.MIN_PRIORITY)));
+    return pools.get(pools.size() - 1);
+  }
+
   /** The processor time that judging keys has taken so far. */
   long judgingMicros() {
     return judging.micros();

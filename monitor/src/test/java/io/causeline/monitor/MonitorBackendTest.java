@@ -39,6 +39,7 @@ class MonitorBackendTest {
               Assertions::fail,
               view -> Assertions.fail(),
               (query, job) -> Assertions.fail(),
+              (study, job) -> Assertions.fail(),
               from -> Assertions.fail());
       var withoutClauses = new StoredRules.Definition(rule.name(), rule.fingerprint());
       ledger.applyRules(WithMonitors.RULES, List.of(withoutClauses)).get();

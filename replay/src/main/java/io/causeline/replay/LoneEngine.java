@@ -1,6 +1,7 @@
 package io.causeline.replay;
 
 import io.causeline.engine.Engine;
+import io.causeline.engine.GrowingReports;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
@@ -15,7 +16,6 @@ import io.causeline.rules.Rule;
 import io.causeline.rules.RuleSet;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +26,8 @@ import java.util.function.Consumer;
 final class LoneEngine implements BatchSink {
   static final int PLAN_VERSION = 1;
 
-  /** A report can grow for ten seconds; it is handed on once it cannot. */
-  private static final long GROWTH_MICROS = 15_000_000;
-
-  private record Growing(Report report, long since) {}
-
   private final Engine engine;
-  private final Consumer<Report> onReport;
-  private final Map<String, Growing> growing = new LinkedHashMap<>();
+  private final GrowingReports growing;
   private final Set<String> reported = new HashSet<>();
   private final Set<String> cleared = new HashSet<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
@@ -50,7 +44,7 @@ final class LoneEngine implements BatchSink {
       long startMicros,
       EngineConfig config,
       Consumer<Report> onReport) {
-    this.onReport = onReport;
+    growing = new GrowingReports(Long.MAX_VALUE, onReport);
     List<InstalledRule> installed = new ArrayList<>();
     for (Rule rule : rules.rules()) {
       installed.add(new InstalledRule(rule, installed.size() + 1, PLAN_VERSION, startMicros - 1));
@@ -83,7 +77,9 @@ final class LoneEngine implements BatchSink {
         live.stream()
             .map(n -> new NodeState(n.id(), n.name(), n.joinedAt(), NodeState.Status.EXITED, end))
             .toList();
-    for (long stride = 1_000_000; time <= end + longestWindow + GROWTH_MICROS; stride *= 2) {
+    for (long stride = 1_000_000;
+        time <= end + longestWindow + GrowingReports.GROWTH_MICROS;
+        stride *= 2) {
       time += stride;
       engine.roster(exited, time);
       collect(engine.advance());
@@ -91,7 +87,7 @@ final class LoneEngine implements BatchSink {
     // Counts trail their verdicts by a moment.
     engine.roster(exited, time + Timing.PROMISE);
     collect(engine.advance());
-    handOn(Long.MAX_VALUE);
+    growing.advance(Long.MAX_VALUE);
     Map<String, RuleCounts> byRule = new LinkedHashMap<>();
     ruleNames.forEach(rule -> byRule.put(rule, counts.of(rule)));
     return new Outcome(
@@ -99,30 +95,11 @@ final class LoneEngine implements BatchSink {
   }
 
   private void collect(Findings findings) {
-    for (Report report : findings.reports()) {
-      if (reported.add(report.id())) {
-        growing.put(report.id(), new Growing(report, time));
-      } else {
-        growing.computeIfPresent(
-            report.id(),
-            (id, old) -> new Growing(old.report().grownWhileStored(report), old.since()));
-      }
-    }
+    findings.reports().forEach(report -> growing.add(report, reported.add(report.id()), time));
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
     counts.add(findings);
     cleared.addAll(findings.cleared());
-    handOn(time - GROWTH_MICROS);
-  }
-
-  private void handOn(long foundBy) {
-    for (Iterator<Growing> oldestFirst = growing.values().iterator(); oldestFirst.hasNext(); ) {
-      Growing next = oldestFirst.next();
-      if (next.since() > foundBy) {
-        return;
-      }
-      oldestFirst.remove();
-      onReport.accept(next.report());
-    }
+    growing.advance(time);
   }
 
   private Gap withOpenSuspects(Gap gap) {

@@ -53,7 +53,7 @@ public final class Explanation {
   /** One line for each thing that is legal, but costly or likely to be a slip. */
   public static List<String> warnings(RuleSet rules) {
     List<String> warnings = new ArrayList<>();
-    if (rules.rules().isEmpty()) {
+    if (rules.rules().isEmpty() && rules.shown().isEmpty()) {
       warnings.add("the file holds no rule");
     }
     for (String kind : rules.hashing().actorKinds()) {
@@ -205,6 +205,14 @@ public final class Explanation {
       case UNHANDLED -> actor + " leaves " + message + " unhandled";
       default -> (actor + " " + event.name().toLowerCase(Locale.ROOT) + "s " + message).strip();
     };
+  }
+
+  /** The same for the events that a pattern names, whatever their values. */
+  public static String pattern(Pattern pattern) {
+    return pattern(
+        pattern.kind(),
+        Objects.requireNonNullElse(pattern.actor().kind(), ""),
+        Objects.requireNonNullElse(pattern.type(), ""));
   }
 
   private static String fields(List<String> paths, Hashing hashing) {

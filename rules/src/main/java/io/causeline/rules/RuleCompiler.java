@@ -48,6 +48,13 @@ public final class RuleCompiler {
     return compiler.compileUnder(compiler.ownHashing());
   }
 
+  /** The same for a file that other files' hashes bind. Its rules may have their names. */
+  public static RuleSet compileBeside(Hashing others, String fileName, String text)
+      throws RuleException {
+    RuleCompiler compiler = new RuleCompiler(new Source(fileName, text));
+    return compiler.compileUnder(compiler.ownHashing().with(List.of(others)));
+  }
+
   Hashing ownHashing() {
     return new Hashing(
         paths("hashed fields", hashedFields),

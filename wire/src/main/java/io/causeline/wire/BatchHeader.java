@@ -76,6 +76,10 @@ public record BatchHeader(
     return with(time, clockErrorMicros, notices);
   }
 
+  public BatchHeader withNotices(List<Notice> others) {
+    return with(watermark, clockErrorMicros, others);
+  }
+
   public BatchHeader withNotice(Notice more) {
     return with(
         watermark, clockErrorMicros, Stream.concat(notices.stream(), Stream.of(more)).toList());

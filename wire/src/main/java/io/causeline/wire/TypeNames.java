@@ -73,6 +73,14 @@ public final class TypeNames {
     return "";
   }
 
+  /**
+   * Whether the framework sends it only for itself. Applications send the likes of {@code Done}.
+   */
+  public static boolean isFrameworksTraffic(String binaryName) {
+    return !belowRoot(binaryName).isEmpty()
+        && !belowRoot(binaryName).matches("(Done|NotUsed|actor\\.Status|pattern\\.StatusReply).*");
+  }
+
   public static boolean isPlatforms(String binaryName) {
     return binaryName.startsWith("java.") || binaryName.startsWith("scala.");
   }

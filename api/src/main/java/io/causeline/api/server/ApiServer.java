@@ -39,6 +39,7 @@ public final class ApiServer implements AutoCloseable {
               routes.beforeMatched(KnownParameters.ROOT + "*", KnownParameters::require);
               ReadRoutes reads = new ReadRoutes(backend, pages);
               reads.addTo(routes);
+              StudyRoutes.addTo(routes, backend);
               WriteRoutes writes = new WriteRoutes(backend);
               writes.addTo(routes, config.webhooks());
               new LinkRoutes(backend.ledger(), page).addTo(routes, reads.turns, writes);

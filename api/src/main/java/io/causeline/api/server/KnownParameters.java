@@ -47,6 +47,7 @@ final class KnownParameters {
               "key", "field", "actor", "since", "from", "to", "why", "after", "limit", "page",
               "job", "outline");
       case "phases" -> List.of("from");
+      case "rules/try" -> List.of("since", "from", "to", "for", "job");
       case "sets" -> List.of("cleared");
       case "sets/{set}" -> List.of("version", "restartOthers");
       case "rules", "rules/clear", "sets/{set}/clear", "sets/{set}/revert" ->

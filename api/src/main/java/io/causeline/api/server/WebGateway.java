@@ -2,8 +2,12 @@ package io.causeline.api.server;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.api.Requests;
+import io.causeline.api.StudiesClient;
 import io.javalin.Javalin;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -28,15 +32,22 @@ public final class WebGateway implements AutoCloseable {
             listen,
             null,
             List::of,
-            routes -> routes.get("/api/v1/*", http -> relay(http, cluster)));
+            routes -> {
+              routes.get("/api/v1/*", http -> relay(http, cluster));
+              routes.post(StudiesClient.TRY, http -> relay(http, cluster));
+            });
   }
 
-  private void relay(Context http, ApiClient cluster) {
+  private void relay(Context http, ApiClient cluster) throws IOException {
     checkToken(http);
     String query = http.queryString() == null ? "" : "?" + http.queryString();
     try {
       String path = new URI(http.path() + query).toASCIIString();
-      http.contentType("application/json").result(cluster.relay(path));
+      if (http.method().equals(HandlerType.POST)) {
+        http.json(cluster.ask(path, WriteRoutes.body(http, Requests.ApplyRules.class)));
+      } else {
+        http.contentType("application/json").result(cluster.relay(path));
+      }
     } catch (URISyntaxException e) {
       throw Refusal.badInput("the address is not percent-encoded: " + e.getReason());
     }

@@ -206,7 +206,7 @@ final class WriteRoutes {
     }
   }
 
-  private static <T> T body(Context http, Class<T> type) throws IOException {
+  static <T> T body(Context http, Class<T> type) throws IOException {
     byte[] bytes = http.bodyInputStream().readNBytes(Requests.BYTES_MOST + 1);
     if (bytes.length > Requests.BYTES_MOST) {
       throw new Refusal(413, "a request may have at most " + Requests.BYTES_MOST + " bytes");

@@ -87,7 +87,8 @@ public final class MonitorCommand implements Callable<Integer> {
   @Option(
       names = "--archive-hours",
       paramLabel = "N",
-      description = "How long to keep old records, within --archive-size. Default: 48.")
+      description =
+          "How long to keep old records, within --archive-size. 0 keeps none. Default: 48.")
   int archiveHours = (int) MonitorConfig.DEFAULT_ARCHIVE_AGE.toHours();
 
   @Option(

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RulesCheckCommand.class,
       RulesTestCommand.class,
+      RulesTryCommand.class,
       RulesApplyCommand.class,
       RulesShowCommand.class,
       RulesListCommand.class,

@@ -4,9 +4,11 @@ import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An engine's limits and resources. An engine reads them once, when it is made. */
 public final class EngineConfig {
@@ -24,6 +26,24 @@ public final class EngineConfig {
 
   /** The most that one monitor's archive may take. */
   public long archiveBytes;
+
+  /** Which slices are archived. */
+  public enum Archiving {
+    ALL,
+    NONE,
+    /** For an engine whose archive nobody else reads. */
+    AS_RULES_NEED
+  }
+
+  public Archiving archiving = Archiving.AS_RULES_NEED;
+
+  public Naming naming = Naming.AS_RECORDED;
+
+  /** Earlier slices are read only for the events that triggers look back to. */
+  public long triggersFromSlice;
+
+  /** For an {@code Engine} that reads kept records again. Otherwise it gives null. */
+  public LongFunction<@Nullable PastSlice> pastSlices = slice -> null;
 
   /** How many of a slice's holders archive it. */
   public int archiveCopies = 3;

@@ -6,6 +6,8 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.coverage.Reviews;
+import io.causeline.wire.Slices;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,4 +38,18 @@ public record Situation(
     Map<String, RuleCounts> counts,
     Set<String> openLosses,
     Map<String, Set<String>> unknownNames,
-    Owners owners) {}
+    Owners owners) {
+  /** By then a node has sent its records, or counts as late. */
+  private static final long ARRIVED_AFTER = Timing.NODE_SILENT + Timing.RETRY;
+
+  /** Up to this slice, a piece that no monitor has is lost or late, and not just on its way. */
+  public long lastWholeSlice() {
+    long checked = Math.min(rosterTime, Collections.min(checkedThrough));
+    long arrived =
+        roster.stream()
+            .filter(NodeState::isLate)
+            .mapToLong(NodeState::lateSince)
+            .reduce(rosterTime - ARRIVED_AFTER, Math::min);
+    return Slices.endedBy(Math.max(checked, arrived));
+  }
+}

@@ -1,5 +1,6 @@
 package io.causeline.engine.pieces;
 
+import io.causeline.engine.host.PastSlice;
 import io.causeline.report.NodeState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,11 @@ public interface PieceSource {
    * itself.
    */
   boolean fetchMissing(long slice, List<NodeState> missing);
+
+  /** Null unless the slice is read again from its kept copies. */
+  default @Nullable PastSlice past(long slice) {
+    return null;
+  }
 
   /** All slices before this one have been dropped, and are not taken again. */
   default long firstKept() {

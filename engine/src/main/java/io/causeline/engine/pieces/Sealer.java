@@ -1,5 +1,6 @@
 package io.causeline.engine.pieces;
 
+import io.causeline.engine.host.PastSlice;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Announcement;
@@ -50,6 +51,7 @@ public final class Sealer {
   }
 
   private @Nullable Sealed seal(long slice, Situation situation, boolean waits) {
+    PastSlice past = source.past(slice);
     long changes = index.changes(slice);
     List<Piece> pieces = index.of(slice);
     Int2LongOpenHashMap latestOfIncomplete = new Int2LongOpenHashMap();
@@ -77,7 +79,10 @@ public final class Sealer {
           if (isMisdated(span.header()) && !span.header().last()) {
             foretold.add(absence(span.header(), slice));
           }
-        } else if (!hasEnded(node) || node.since() + 1 >= Slices.firstMicro(slice)) {
+        } else if (!hasEndedBefore(node, slice) && past != null && past.hasAllOf(node.id())) {
+          lastSlice = Math.min(lastSlice, past.lastSlice());
+          latestEarlier = Math.max(latestEarlier, past.latestEarlier());
+        } else if (!hasEndedBefore(node, slice)) {
           missing.add(node);
           // A pass that skipped the node's last piece must hear how far its records reach.
           BatchHeader newest = index.newest(node.id());
@@ -89,7 +94,10 @@ public final class Sealer {
         }
       }
     }
-    if (waits && !missing.isEmpty() && !mayGoWithout(missing, slice, situation.now())) {
+    if (waits
+        && past == null
+        && !missing.isEmpty()
+        && !mayGoWithout(missing, slice, situation.now())) {
       return null;
     }
     List<Announcement> holes = new ArrayList<>();
@@ -260,6 +268,10 @@ public final class Sealer {
     }
     BatchHeader newest = index.newest(node.id());
     return newest == null || newest.watermark() < node.since() - Timing.AGENT_RESENDS;
+  }
+
+  private static boolean hasEndedBefore(NodeState node, long slice) {
+    return hasEnded(node) && node.since() + 1 < Slices.firstMicro(slice);
   }
 
   private static boolean hasEnded(NodeState node) {

@@ -55,6 +55,17 @@ public final class Plan {
   private final Map<List<Route.Form>, RouteTable.Comparisons> comparisons =
       new ConcurrentHashMap<>();
 
+  private final boolean hasTriggers;
+
+  public Plan() {
+    this(true);
+  }
+
+  /** With no triggers, records only give the events that later triggers look back to. */
+  public Plan(boolean hasTriggers) {
+    this.hasTriggers = hasTriggers;
+  }
+
   public void install(RuleEdition rules) {
     routeTables.clear();
     comparisons.clear();
@@ -260,6 +271,7 @@ public final class Plan {
     for (Slot slot : slots) {
       for (Pattern pattern : slot.selector.alternatives()) {
         if (!slot.retired
+            && (hasTriggers || slot.part != Slot.Part.TRIGGER)
             && Route.fits(slot, pattern, type)
             && !isForAnotherVersion(slot, pattern, type)) {
           fitting.add(new Route(slot, pattern, type, secret));

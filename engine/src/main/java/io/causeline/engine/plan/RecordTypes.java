@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.engine.host.Naming;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -34,12 +35,26 @@ public final class RecordTypes {
 
   private volatile IdCodes idCodes = IdCodes.OPEN;
 
+  private final Naming naming;
+
+  public RecordTypes() {
+    this(Naming.AS_RECORDED);
+  }
+
+  public RecordTypes(Naming naming) {
+    this.naming = naming;
+  }
+
   /** Those of the latest role that has a secret. An address under other codes fits nothing. */
   public IdCodes idCodes() {
     return idCodes;
   }
 
-  public synchronized RecordType of(Role role, @Nullable Shape shape, RecordKind kind) {
+  public RecordType of(Role role, @Nullable Shape shape, RecordKind kind) {
+    return named(naming.of(role), naming.of(role, shape, kind), kind);
+  }
+
+  private synchronized RecordType named(Role role, @Nullable Shape shape, RecordKind kind) {
     Parts parts = new Parts(role, shape, kind);
     RecordType type = byParts.get(parts);
     if (type == null) {

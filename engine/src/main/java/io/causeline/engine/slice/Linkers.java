@@ -79,6 +79,7 @@ final class Linkers {
     }
     Linker linker = idle.isEmpty() ? new Linker(types, config.searchMicros) : idle.pop();
     linker.cellBytesMax = share;
+    linker.archiving = config.archiving;
     linker.keptBytesMax = room / 2;
     reserved.put(linker, bytes);
     granted += share;

@@ -1,5 +1,6 @@
 package io.causeline.engine.story;
 
+import io.causeline.engine.protocol.CopiesWanted;
 import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Question;
@@ -19,7 +20,8 @@ public final class Respondent {
   enum Subject {
     SCAN,
     QUESTIONS,
-    TRIGGERS
+    TRIGGERS,
+    COPIES
   }
 
   private Respondent() {}
@@ -33,6 +35,7 @@ public final class Respondent {
     ByteWriter out = new ByteWriter();
     switch (in.oneOf(Subject.values())) {
       case SCAN -> records.scan(Scan.read(in), searched(in)).write(out);
+      case COPIES -> records.give(CopiesWanted.read(in)).write(out);
       case QUESTIONS -> {
         VertexWriter vertices = new VertexWriter();
         records
@@ -43,6 +46,13 @@ public final class Respondent {
           Objects.requireNonNullElse(decidedBy.apply(in.list(FiledTrigger::read)), List.<Long>of())
               .forEach(out::varint);
     }
+    return out.toArray();
+  }
+
+  /** The message whose answer is a {@code CopiesGiven}. */
+  public static byte[] asking(CopiesWanted wanted) {
+    ByteWriter out = new ByteWriter().int8(Subject.COPIES.ordinal());
+    wanted.write(out);
     return out.toArray();
   }
 

@@ -4,14 +4,12 @@ import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.Span;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
-import io.causeline.report.NodeState;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
@@ -21,7 +19,6 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class Telling {
   /** So many events lead to each match of a key, which joins the messages that do not carry it. */
   private static final int CAUSES_OF_A_KEYS_EVENT = 24;
-
-  /** By then a node has sent its records, or counts as late. */
-  private static final long ARRIVED_AFTER = Timing.NODE_SILENT + Timing.RETRY;
 
   /** An event's effects are sought for this long after the story's end. */
   private static final long EFFECTS_PAST_THE_END = 60_000_000;
@@ -62,16 +56,8 @@ public final class Telling {
     plan.install(rules);
     roster.set(situation.roster());
     roster.setForgotten(situation.forgottenNodes());
-    long sealed =
-        Math.max(
-            Collections.min(situation.checkedThrough()), Slices.lastMicro(Slices.of(reported)));
-    long checked = Math.min(situation.rosterTime(), sealed);
-    long arrived =
-        situation.roster().stream()
-            .filter(NodeState::isLate)
-            .mapToLong(NodeState::lateSince)
-            .reduce(situation.rosterTime() - ARRIVED_AFTER, Math::min);
-    lastSlice = Slices.endedBy(Math.max(checked, arrived));
+    long sealed = Math.min(situation.rosterTime(), Slices.lastMicro(Slices.of(reported)));
+    lastSlice = Math.max(situation.lastWholeSlice(), Slices.endedBy(sealed));
     long latest = Slices.lastMicro(lastSlice);
     StoryQuery.Page page = query.page();
     to = Math.min(latest, page != null ? page.to() : micros(query.to(), latest));

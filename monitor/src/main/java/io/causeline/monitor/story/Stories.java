@@ -4,6 +4,7 @@ import io.causeline.api.Refusal;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
+import io.causeline.engine.past.Keepers;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.slice.stored.HeldRecords;
 import io.causeline.engine.slice.stored.OldSlices;
@@ -36,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,13 +98,7 @@ public final class Stories implements AutoCloseable {
     }
 
     private boolean mayGoOn() {
-      if (parts.runaways.monitorsToRisk(subject) == 0) {
-        throw Refusal.unavailable(
-            "two monitors stopped while this trace filled their heaps, so it is refused for "
-                + Runaways.STORY_REFUSED_MINUTES
-                + " minutes");
-      }
-      return !closed && isWanted();
+      return mayRead(subject) && isWanted();
     }
 
     boolean isWanted() {
@@ -158,7 +154,8 @@ public final class Stories implements AutoCloseable {
     }
   }
 
-  private static RuntimeException refusalFor(@Nullable Throwable failure) {
+  /** What a client is told of a story's or a study's failure. */
+  public static RuntimeException refusalFor(@Nullable Throwable failure) {
     if (failure instanceof BadQuery) {
       return Refusal.badInput(String.valueOf(failure.getMessage()));
     } else if (failure instanceof CancellationException) {
@@ -175,10 +172,8 @@ public final class Stories implements AutoCloseable {
 
   private synchronized Job begin(StoryQuery query, long reported) {
     jobs.values().removeIf(job -> !job.isWanted());
-    Situation situation = situation();
-    if (situation == null || !around.isCurrent(around.ledger().view())) {
-      throw Refusal.unavailable("this monitor is not in touch with a majority");
-    } else if (jobs.values().stream().filter(job -> !job.story.isDone()).count() >= JOBS_MOST) {
+    Situation situation = currentSituation();
+    if (jobs.values().stream().filter(job -> !job.story.isDone()).count() >= JOBS_MOST) {
       throw Refusal.unavailable("this monitor is busy with " + JOBS_MOST + " other traces");
     }
     try {
@@ -206,12 +201,42 @@ public final class Stories implements AutoCloseable {
     }
     return Respondent.answer(
         message,
-        new HeldRecords(parts.log, parts.archive, situation, around.peers().self(), throttle),
+        heldRecords(situation, throttle),
         triggers -> {
           var times = parts.keys.decidedBy(triggers);
           parts.wakeKeys.run();
           return throttle.await(times);
         });
+  }
+
+  HeldRecords heldRecords(Situation situation, StoryThrottle throttle) {
+    return new HeldRecords(parts.log, parts.archive, situation, around.peers().self(), throttle);
+  }
+
+  /** The records for one study. It ends once {@code isWanted} is false. */
+  public Keepers keepers(BooleanSupplier isWanted, LongConsumer onReached) {
+    var throttle =
+        new StoryThrottle(
+            this::checkingIsLate, () -> mayRead(ClusterKeepers.SUBJECT) && isWanted.getAsBoolean());
+    return new ClusterKeepers(this, post, throttle, onReached);
+  }
+
+  private boolean mayRead(long subject) {
+    if (parts.runaways.monitorsToRisk(subject) == 0) {
+      throw Refusal.unavailable(
+          "two monitors stopped while this trace filled their heaps, so it is refused for "
+              + Runaways.STORY_REFUSED_MINUTES
+              + " minutes");
+    }
+    return !closed;
+  }
+
+  Situation currentSituation() {
+    Situation situation = situation();
+    if (situation == null || !around.isCurrent(around.ledger().view())) {
+      throw Refusal.unavailable("this monitor is not in touch with a majority");
+    }
+    return situation;
   }
 
   private synchronized @Nullable Situation situation() {
@@ -231,7 +256,7 @@ public final class Stories implements AutoCloseable {
   }
 
   /** A story pauses before any rule gives way. Waiting for a silent node takes no processor. */
-  private boolean checkingIsLate() {
+  public boolean checkingIsLate() {
     return parts.keys.judging().frontier() != 0
         && StoryThrottle.isLate(parts.keys.ownLagMicros(), parts.keys.workLagMicros())
         && !Surroundings.isIdle(around.ledger().view());

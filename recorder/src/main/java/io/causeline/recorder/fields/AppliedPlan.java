@@ -387,12 +387,7 @@ public final class AppliedPlan {
    * Done} through streams.
    */
   private static boolean isTraffic(Class<?> type, Role role) {
-    String name = type.getName();
-    return role.isFrameworks()
-        && TypeNames.isFrameworks(name)
-        && !TypeNames.isPlatforms(name)
-        && !name.matches(
-            "(org\\.apache\\.pekko|akka)\\.(Done|NotUsed|actor\\.Status|pattern\\.StatusReply).*");
+    return role.isFrameworks() && TypeNames.isFrameworksTraffic(type.getName());
   }
 
   /** Roles share a class's shape, so that each batch spells it out once. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What linking a slice gives.
  *
- * @param forArchives null if no rule needs old slices
+ * @param forArchives null if it is not to be archived
  * @param outline an {@link Outline} and its {@link Renumbering}, as {@link Messages.Part#CELLS} has
  *     them
  * @param edges by partition

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
@@ -75,6 +76,8 @@ public final class Linker {
 
   public WitnessHints hints = WitnessHints.NONE;
 
+  public EngineConfig.Archiving archiving = EngineConfig.Archiving.AS_RULES_NEED;
+
   public Linker(RecordTypes types, long searchMicros) {
     this.searchMicros = searchMicros;
     decoder = new Decoder(types);
@@ -119,7 +122,13 @@ public final class Linker {
     this.withCells = withCells;
     begin(table, records, plan, Slices.lastMicro(sealed.extent().slice()));
     boolean archives =
-        withCells && plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
+        withCells
+            && switch (archiving) {
+              case ALL -> true;
+              case NONE -> false;
+              case AS_RULES_NEED ->
+                  plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
+            };
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     announcements.ties.addSilent(sealed.silent());
     sealed.holes().forEach(announcements::add);
@@ -181,7 +190,7 @@ public final class Linker {
     return new Linked(
         records,
         built,
-        archives ? Unstored.of(sealed.extent(), lacking, table, index) : null,
+        archives ? Unstored.of(sealed, lacking, table, index) : null,
         outline,
         finished,
         edges,

@@ -4,6 +4,8 @@ import io.causeline.engine.archive.SliceKeys;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.pieces.Sealer;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.BatchHeader;
@@ -11,6 +13,8 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,17 +24,39 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that an archive stores of a slice but its pieces, which each of its holders already has.
  *
- * @param runs as its extent has them: for each piece its first record, and how many it has
+ * @param runs for each piece that is stored, its first record and how many it has
  * @param directory its {@link PieceDirectory}. A spare copy has none
  */
 public record Unstored(Stored.Head head, long[] runs, byte[] directory, SliceKeys keys) {
   /** Records are listed in runs of this many, by which a record's own slice is found. */
   private static final int RUN_RECORDS = 64;
 
-  static Unstored of(Extent extent, IntList lacking, PieceTable table, IndexKeys index) {
+  static Unstored of(Sealed sealed, IntList lacking, PieceTable table, IndexKeys index) {
+    Extent extent = sealed.extent();
     var head =
         new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking, false);
-    return of(head, extent.runs(), table, index);
+    return of(head, runsOf(sealed), table, index);
+  }
+
+  /** A piece with no record is kept only if its node says something that a trial must hear. */
+  private static long[] runsOf(Sealed sealed) {
+    IntSet speaking = new IntOpenHashSet();
+    for (Piece piece : sealed.pieces()) {
+      BatchHeader whole = piece.header().records() == 0 ? piece.wholeHeader() : null;
+      if (whole != null
+          && (!whole.notices().isEmpty() || whole.last() || Sealer.isMisdated(whole))) {
+        speaking.add(whole.node());
+      }
+    }
+    LongArrayList runs = new LongArrayList();
+    for (Piece piece : sealed.pieces()) {
+      BatchHeader header = piece.header();
+      if (header.records() > 0 || speaking.contains(header.node())) {
+        runs.add(Stamp.record(header.node(), header.firstSeq()));
+        runs.add(header.records());
+      }
+    }
+    return runs.toLongArray();
   }
 
   /** Takes a slice that has just been read, and uses up its keys. */

@@ -4,6 +4,8 @@ import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.SpareTime;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.protocol.AnswerRoom;
+import io.causeline.engine.protocol.CopiesGiven;
+import io.causeline.engine.protocol.CopiesWanted;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
@@ -34,6 +36,10 @@ public final class HeldRecords {
 
   public ScanReply scan(Scan scan, @Nullable Holdings searched) {
     return new ValueScan(copies, scan).answer(searched);
+  }
+
+  public CopiesGiven give(CopiesWanted wanted) {
+    return new CopyReader(copies, wanted).answer();
   }
 
   /** A question as it is put to the archives. */

@@ -1,0 +1,278 @@
+package io.causeline.engine.trial;
+
+import io.causeline.engine.Engine;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.Counts;
+import io.causeline.engine.past.Keepers;
+import io.causeline.engine.past.PastRecords;
+import io.causeline.engine.past.Stretch;
+import io.causeline.engine.past.Window;
+import io.causeline.engine.trial.Recorded.Fit;
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.Outage;
+import io.causeline.report.Times;
+import io.causeline.report.study.Tried;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleSet;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Notice;
+import io.causeline.wire.Slices;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+
+/** Judges one file's rules on the records of one window. One thread uses it, and waits. */
+public final class RuleTrial {
+  /** Triggers may look back this far before a short window, and before a long one its length. */
+  private static final long LEAD_IN_LEAST = 60_000_000;
+
+  /** Checking trails the records by the clocks' error, and by the wait for steps. */
+  private static final long RUN_OUT = Timing.RETRY;
+
+  private static final int SLICES_A_TURN = 10;
+
+  private final RuleSet file;
+  private final Recorded recorded;
+  private final Keepers keepers;
+  private final TrialRoom room;
+  private final PastRecords records;
+  private final TrialFindings findings;
+  private final List<String> notes = new ArrayList<>();
+
+  public RuleTrial(RuleSet file, Recorded recorded, Keepers keepers, TrialRoom room) {
+    this.file = file;
+    this.recorded = recorded;
+    this.keepers = keepers;
+    this.room = room;
+    records = new PastRecords(keepers, room.heapBytes());
+    findings = new TrialFindings(room.groupOf(), room.findingsBytes());
+  }
+
+  /** The earliest time whose records a trial of this window may read. */
+  public static long readsFrom(Window window) {
+    return Math.max(0, window.from() - 2 * Math.max(LEAD_IN_LEAST, window.micros()));
+  }
+
+  public Tried run(Window asked) {
+    long keptFrom = records.keptFrom();
+    // Live traffic may come to a cluster that has had none.
+    Situation situation = keepers.situation();
+    long earliest = Math.min(Math.max(keptFrom, firstJoin(situation)), situation.now());
+    var window = new Window(Math.min(asked.to(), Math.max(asked.from(), earliest)), asked.to());
+    Map<String, Tried.OfRule> results = new LinkedHashMap<>();
+    List<Fit> fits = new ArrayList<>();
+    for (Rule rule : file.rules()) {
+      Fit fit = recorded.fit(rule, file);
+      String why =
+          !fit.lacks().isEmpty()
+              ? String.join("; ", fit.lacks())
+              : earliest >= window.to()
+                  ? "no monitor keeps a record of this time"
+                  : "agents have recorded all that it needs only since "
+                      + Times.instant(fit.since().time());
+      results.put(rule.name(), Tried.OfRule.unjudged(rule.name(), why));
+      if (fit.lacks().isEmpty() && Math.max(earliest, fit.since().time()) < window.to()) {
+        fits.add(fit);
+      }
+    }
+    long messages = 0;
+    long to = window.to();
+    if (!fits.isEmpty()) {
+      var names = new TriedNames(recorded, fits);
+      Engine engine = judge(fits, names, window, earliest);
+      to = Math.max(window.from(), findings.checkedThrough());
+      messages = engine.messages();
+      for (Fit fit : fits) {
+        var judged = new Window(Math.max(window.from(), fit.since().time()), to);
+        results.put(fit.rule().name(), resultOf(fit, names, engine, judged));
+      }
+    }
+    return new Tried(
+        Times.instant(window.from()),
+        Times.instant(to),
+        keptFrom == Long.MAX_VALUE ? null : Times.instant(keptFrom),
+        messages,
+        List.copyOf(results.values()),
+        notes);
+  }
+
+  private Engine judge(List<Fit> fits, TriedNames names, Window window, long earliest) {
+    Situation situation = keepers.situation();
+    EngineConfig config =
+        room.engineConfig(situation.roster().stream().filter(it -> !it.hasEnded()).count());
+    boolean needsEveryStep = fits.stream().anyMatch(RuleTrial::needsUnwatchedRecords);
+    var pieces =
+        new BorrowedPieces(
+            records, room.batchBytes(), needsEveryStep ? RuleTrial::withWiderLosses : it -> it);
+    var helpers = new Helpers(room.executor());
+    config.executor = helpers;
+    config.naming = names;
+    config.triggersFromSlice = Slices.of(window.from());
+    config.pastSlices = pieces::describe;
+    var engine = new Engine(config);
+    engine.install(edition(fits, window));
+    long start = Math.max(earliest, window.from() - leadIn(fits, window));
+    IntStream.range(0, Keys.PARTITIONS).forEach(partition -> engine.stored(partition, start));
+    // An engine goes back to the first node's start by itself, if that is near.
+    long firstJoin = firstJoin(situation);
+    long first =
+        Slices.of(
+            firstJoin >= start - config.searchMicros / 4 ? Math.min(firstJoin, start) : start);
+    long last =
+        Math.max(
+            Slices.of(window.to()),
+            Math.min(Slices.of(window.to() + RUN_OUT), situation.lastWholeSlice()));
+
+    for (CompletableFuture<Stretch> next = fetch(first, last); next != null; ) {
+      Stretch stretch = await(next);
+      next = stretch.last() < last ? fetch(stretch.last() + 1, last) : null;
+      situation = keepers.situation();
+      if (situation.rules().version() != recorded.installed.rules().version()
+          && Slices.lastMicro(stretch.last()) >= recorded.installed.knownAt()) {
+        notes.add("The trial ends early, since the installed rules have changed.");
+        break;
+      }
+      pieces.lend(stretch, engine);
+      engine.outages(situation.outages());
+      engine.forgotten(situation.forgottenNodes());
+      for (long slice = stretch.first - 1; slice < stretch.last(); ) {
+        slice = Math.min(slice + SLICES_A_TURN, stretch.last());
+        long time = Math.max(start, Slices.lastMicro(slice));
+        engine.roster(situation.roster(), time);
+        do {
+          keepers.awaitTurn();
+          findings.add(engine.advance(), time);
+        } while (helpers.awaitAny());
+        keepers.reached(time);
+      }
+      pieces.forgetBefore(
+          Slices.of(findings.checkedThrough() - 4 * config.searchMicros - 6 * Timing.PROMISE));
+    }
+    addOutages(situation.outages(), fits);
+    findings.finish();
+    return engine;
+  }
+
+  private static long firstJoin(Situation situation) {
+    return situation.roster().stream().mapToLong(NodeState::joinedAt).min().orElse(situation.now());
+  }
+
+  private CompletableFuture<Stretch> fetch(long first, long last) {
+    return CompletableFuture.supplyAsync(() -> records.next(first, last), room.executor());
+  }
+
+  private static Stretch await(CompletableFuture<Stretch> fetched) {
+    try {
+      return fetched.join();
+    } catch (CompletionException failed) {
+      throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
+    }
+  }
+
+  /** Each rule is taken to have been installed as soon as agents recorded what it needs. */
+  private RuleEdition edition(List<Fit> fits, Window window) {
+    List<InstalledRule> on = new ArrayList<>();
+    for (Fit fit : fits) {
+      long from = Math.max(window.from(), fit.since().time());
+      on.add(new InstalledRule(fit.rule(), on.size() + 1, fit.since().version(), from));
+    }
+    RuleEdition live = recorded.installed.rules();
+    return new RuleEdition(live.version(), on, List.of(), List.of(), 0, live.keySecret());
+  }
+
+  private static long leadIn(List<Fit> fits, Window window) {
+    long lookBack = 0;
+    for (Rule rule : fits.stream().map(Fit::rule).toList()) {
+      for (Clause clause : rule.clauses()) {
+        boolean isBounded =
+            rule.history() == null
+                && rule.when().size() == 1
+                && clause.withinMicros() != Clause.NONE;
+        long own = clause.relation().forward() ? 0 : clause.withinMicros();
+        lookBack = Math.max(lookBack, isBounded ? own : Clause.FOREVER);
+      }
+    }
+    return Math.min(lookBack, Math.max(LEAD_IN_LEAST, window.micros())) + 2 * Timing.RETRY;
+  }
+
+  private static boolean needsUnwatchedRecords(Fit fit) {
+    return !fit.unwatched().isEmpty()
+        || fit.rule().clauses().stream().anyMatch(it -> it.withinSteps() != Clause.NONE);
+  }
+
+  /** A loss of "only records that no rule names" may hide the very ones that these rules name. */
+  private static BatchHeader withWiderLosses(BatchHeader header) {
+    return header.notices().isEmpty()
+        ? header
+        : header.withNotices(
+            header.notices().stream()
+                .map(
+                    it ->
+                        it instanceof Notice.Loss loss && loss.scope() != Notice.Scope.PEER
+                            ? new Notice.Loss(
+                                loss.from(), loss.to(), Notice.Scope.ALL, loss.cause())
+                            : it)
+                .toList());
+  }
+
+  /** In a cluster the ledger states these gaps, and not the engine. */
+  private void addOutages(List<Outage> outages, List<Fit> fits) {
+    List<String> rules = fits.stream().map(it -> it.rule().name()).toList();
+    for (Outage outage : outages.stream().filter(it -> !it.endsPeer()).toList()) {
+      String reason = "a JVM may have run and ended while no monitor heard it";
+      findings.add(
+          new Gap(
+                  outage.gapId(),
+                  rules,
+                  Times.instant(outage.from()),
+                  Times.instant(outage.to()),
+                  reason,
+                  null,
+                  null,
+                  null,
+                  List.of())
+              .causedBy(Cause.OUTAGE));
+    }
+  }
+
+  private Tried.OfRule resultOf(Fit fit, TriedNames names, Engine engine, Window judged) {
+    String rule = fit.rule().name();
+    List<String> lacks = names.lacks(fit.rule(), file);
+    if (judged.micros() <= 0 || engine.messages() == 0) {
+      return Tried.OfRule.unjudged(rule, "no message of this time is recorded");
+    } else if (!lacks.isEmpty()) {
+      return Tried.OfRule.unjudged(rule, String.join("; ", lacks));
+    }
+    long triggers = engine.counted(rule, Counts.Kind.TRIGGERS);
+    long held = engine.counted(rule, Counts.Kind.HELD);
+    long violated = engine.counted(rule, Counts.Kind.VIOLATED);
+    long unchecked = engine.counted(rule, Counts.Kind.UNCHECKED);
+    return new Tried.OfRule(
+        rule,
+        triggers,
+        held,
+        violated,
+        unchecked,
+        triggers - held - violated - unchecked,
+        engine.counted(rule, Counts.Kind.SUSPECTED),
+        null,
+        Times.instant(judged.from()),
+        Times.instant(judged.to()),
+        findings.gapsOf(rule, judged, unchecked > 0),
+        List.copyOf(findings.errorsOf(rule)),
+        findings.groupsOf(rule),
+        findings.violationsOf(rule));
+  }
+}

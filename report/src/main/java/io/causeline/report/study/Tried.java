@@ -1,0 +1,81 @@
+package io.causeline.report.study;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What some rules would have found.
+ *
+ * @param from no earlier than the records reach
+ * @param to every verdict that was settled by then is counted
+ * @param messages how many were read, with those before {@code from} that triggers look back to
+ */
+public record Tried(
+    Instant from,
+    Instant to,
+    @Nullable Instant recordsFrom,
+    long messages,
+    List<OfRule> rules,
+    List<String> notes) {
+
+  /**
+   * One rule's result. Its counts are as in {@code RuleCounts}, and null if it cannot be judged.
+   *
+   * @param from later than the trial's own if agents began to record the rule's events only then
+   * @param gaps why triggers are unchecked, and which records are missing
+   * @param violations the first few thousand
+   */
+  public record OfRule(
+      String rule,
+      @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long triggers,
+      @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long held,
+      @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long violated,
+      @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long unchecked,
+      @Nullable Long open,
+      @Nullable Long suspected,
+      @Nullable String cannotBeJudged,
+      @Nullable Instant from,
+      @Nullable Instant to,
+      List<Unseen> gaps,
+      List<String> notes,
+      List<Group> groups,
+      List<Violation> violations) {
+
+    public static OfRule unjudged(String rule, String why) {
+      return new OfRule(
+          rule, null, null, null, null, null, null, why, null, null, List.of(), List.of(),
+          List.of(), List.of());
+    }
+
+    /** All 0 if it cannot be judged. */
+    public RuleCounts counts() {
+      return triggers == null || held == null || violated == null || unchecked == null
+          ? RuleCounts.NONE
+          : new RuleCounts(triggers, held, violated, unchecked, List.of(), List.of());
+    }
+  }
+
+  /**
+   * The gaps that have one reason, from the first one's start to the last one's end.
+   *
+   * @param hidesTriggers whether triggers may be missing from the counts too
+   */
+  public record Unseen(String reason, Instant from, Instant to, boolean hidesTriggers) {}
+
+  /**
+   * Violations that look like one bug, as the stored reports' groups do.
+   *
+   * @param example null once a trial holds too many chains
+   */
+  public record Group(
+      String id, int clause, long count, Instant first, Instant last, @Nullable Report example) {}
+
+  /** It has the id that the rule would give its report if it were installed. */
+  public record Violation(
+      String id, String group, Instant settledAt, Map<String, Object> bindings) {}
+}
