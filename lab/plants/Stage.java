@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.pattern.Patterns;
 
-/** What the five programs share. None of the bugs is here. */
+/** What the programs share. None of the bugs is here. */
 final class Stage {
   static final Duration PATIENCE = Duration.ofSeconds(3);
 

@@ -259,6 +259,15 @@ class ReportContentTest {
                 idOf(report, "Shipment/7 RECEIVE Long"),
                 Link.Kind.SAME_ACTOR));
     assertThat(standing(report).fork()).isEqualTo(idOf(report, "Shipment/7 SEND String"));
+    assertThat(standing(report).text()).endsWith("Ack, and the Release did not wait for it.");
+  }
+
+  @Test
+  void anActorThatIsNamedAfterItsKindIsNamedOnce() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.east.start("Dock", "dock", 0).wakes().sends(new Release(7));
+
+    assertThat(onlyReport(scene).summary()).startsWith("Dock sent Release");
   }
 
   private static Standing standing(Report report) {

@@ -188,6 +188,11 @@ public record Event(
         marks.caller);
   }
 
+  /** The line that names this one event: the caller's, if its source is in a shared helper. */
+  public @Nullable String ownLine() {
+    return caller == null ? source : caller;
+  }
+
   /** The event's actor, or what stands in for one. */
   public String who() {
     if (actor != null) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,24 @@ final class OutlineText {
         .collect(Collectors.joining(" "));
   }
 
+  /** A line for the table's foot, which explains each sign of {@link #after} by its first use. */
+  String legend() {
+    Map<String, String> meanings = new TreeMap<>();
+    for (Outline.Path path : outline.links()) {
+      int row = number(path.from());
+      String sign = sign(path);
+      String meaning =
+          switch (sign) {
+            case ">" -> "on the message sent in row " + row;
+            case "x" -> "on finding the actor of row " + row + " gone";
+            case ".." -> "from row " + row + " through folded events";
+            default -> "after row " + row + " in the same actor";
+          };
+      meanings.putIfAbsent(sign, "'" + row + sign + "' " + meaning);
+    }
+    return meanings.isEmpty() ? "" : "\n  after: " + String.join("; ", meanings.values());
+  }
+
   private String sign(Outline.Path path) {
     Event from = chain.get(path.from());
     String next = path.via().isEmpty() ? path.to() : path.via().get(0);
@@ -79,7 +98,8 @@ final class OutlineText {
     if (event == null) {
       return "(" + row.text() + ")";
     }
-    String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
+    boolean isEnd = row.parts().contains(Outline.Part.FURTHEST);
+    String actorClass = event.kind() == Event.Kind.SEND || isEnd ? event.actorClass() : null;
     String place = ChainLayout.lines(event);
     if (place.isEmpty() && actorClass != null) {
       place = TypeNames.simpleName(actorClass);

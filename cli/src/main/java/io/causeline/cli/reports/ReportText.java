@@ -52,7 +52,7 @@ public final class ReportText {
     ReportText page = new ReportText(label + " " + report.rule() + ": " + report.summary());
     page.fact("id", report.id());
     page.fact("clause " + report.clause(), report.clauseText().replaceAll("\\s*\\n\\s*", " "));
-    page.fact("missing", report.missing());
+    page.fact("missing", report.matches().isEmpty() ? report.missing() : null);
     Outline outline = full ? Outline.whole(report) : Outline.of(report);
     OutlineText chain = new OutlineText(outline, report.events(), report.links());
     outline.why().stream().limit(LISTED_MOST).forEach(finding -> page.fact("why", finding));
@@ -72,7 +72,7 @@ public final class ReportText {
     page.fact("triage", report.triage() == null ? null : inWords(report.triage()));
     page.fact("chain", report.complete() ? null : incomplete(chain));
     page.fact("folded", chain.foldedCount());
-    return page.text + "\n" + events(chain) + "\n";
+    return page.text + "\n" + events(chain) + chain.legend() + "\n";
   }
 
   /** A report of a release before 0.8.0 does not say where. */

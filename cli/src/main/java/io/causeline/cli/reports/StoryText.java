@@ -29,7 +29,7 @@ final class StoryText {
     Outline outline = full ? Outline.whole(story) : Outline.of(story);
     OutlineText chain = new OutlineText(outline, story.events(), story.links());
     if (!story.events().isEmpty()) {
-      parts.add(events(story, chain).toString());
+      parts.add(events(story, chain) + chain.legend());
     } else if (!story.losses().isEmpty()) {
       parts.add(lines(story.losses().stream().map(StoryText::loss)));
     }

@@ -67,9 +67,29 @@ public final class Standings {
     return new Standing(
         order,
         fork.id(),
-        text + " The fork is where " + Summary.sentence(fork) + ".",
+        text + ofFork(fork, match, order, apart, detours),
         fork.id().equals(parting.id()) ? null : parting.id(),
         leaves);
+  }
+
+  /** Names the fork's line, and where that is proven, the event that was not waited for. */
+  private String ofFork(
+      Event fork, Event match, Standing.Order order, long apart, boolean detours) {
+    String where =
+        " The fork is where "
+            + Summary.sentence(fork)
+            + (fork.source() == null ? "" : ", at " + fork.ownLine());
+    boolean cameTooLate =
+        order == Standing.Order.LATER && apart > skew && clause.relation().backward();
+    if (!violated || !(order == Standing.Order.CONCURRENT || cameTooLate || detours)) {
+      return where + ".";
+    }
+    return "%s: %s%s did not wait for it%s."
+        .formatted(
+            where,
+            fork.id().equals(match.id()) ? "" : "that led to " + name(match) + ", and ",
+            name(trigger),
+            detours ? " by an allowed path" : "");
   }
 
   private String whyNot(Event match, Standing.Order order, long apart) {

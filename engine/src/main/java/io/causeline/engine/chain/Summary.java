@@ -3,6 +3,7 @@ package io.causeline.engine.chain;
 import io.causeline.report.Event;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
+import io.causeline.rules.Relation;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,11 @@ public final class Summary {
       return subject + ", which must never happen";
     } else if (clause.needsMatch() && !violated && !matches.isEmpty()) {
       return subject + inDoubt(clause);
+    } else if (clause.negated()
+        && clause.relation() == Relation.PRECEDED_BY
+        && matches.size() == 1
+        && sentence(matches.get(0)).equals(sentence(trigger))) {
+      return subject + " again";
     }
     return subject + (clause.negated() ? forbidden(clause, matches) : missing(clause, stepsRanOut));
   }
@@ -123,7 +129,9 @@ public final class Summary {
       return "thread " + event.thread();
     }
     String[] kindAndId = event.actor().split("/", 2);
-    return kindAndId[0] + " " + (event.path() == null ? kindAndId[1] : event.path());
+    String name = event.path() == null ? kindAndId[1] : event.path();
+    // The only actor of a class is often named after it.
+    return name.equalsIgnoreCase(kindAndId[0]) ? kindAndId[0] : kindAndId[0] + " " + name;
   }
 
   static String sentence(Event event) {

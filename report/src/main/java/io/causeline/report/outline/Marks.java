@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ final class Marks {
       }
     }
     addRemarks();
+    if (report.complete() && chain.events().stream().noneMatch(Event::causesCutShort)) {
+      new Leads(chain).retries().forEach(notes::putIfAbsent);
+    }
   }
 
   /** Many events can be cut for one reason, and only the latest of them is sure to be shown. */
@@ -67,11 +71,19 @@ final class Marks {
         if (remark.kind() == Remark.Kind.CUT || remark.kind() == Remark.Kind.MEANT_FOR) {
           notes.merge(place, remark.text(), (one, other) -> one + "; " + other);
         } else {
-          why.add(remark.text());
+          why.add(remark.text() + leadFrom(place, remark).map(it -> " " + it).orElse(""));
         }
       }
     }
     latestCuts.values().forEach(kept::set);
+  }
+
+  private Optional<String> leadFrom(int place, Remark remark) {
+    return switch (remark.kind()) {
+      case FURTHEST -> new Leads(chain).toFurthest(place);
+      case END -> new Leads(chain).toStop(place);
+      default -> Optional.empty();
+    };
   }
 
   Marks(ChainGraph chain, Story story) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.report.Event;
 import io.causeline.report.Json;
 import io.causeline.report.Link;
+import io.causeline.report.Remark;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
 import io.causeline.report.Story;
@@ -121,6 +122,64 @@ class OutlineTest {
 
     assertThat(rows(Outline.of(story))).startsWith("Book", "Book", "Capture", "M0").hasSize(44);
     assertThat(Outline.whole(story).rows()).hasSameSizeAs(events);
+  }
+
+  @Test
+  void aCallbackAtWhichARequestEndsGetsTheLineOfItsQuestion() {
+    String plan = send("Desk/1", "Plan");
+    String question = at("Planner.java:55", send("Planner/1", "Find", tell(plan, "Planner/1")));
+    String answer = at("Hotel.java:85", send("Hotel/1", "SoldOut", tell(question, "Hotel/1")));
+    remark(inCallback(tell(answer, "Planner/1"), Map.of()), Remark.Kind.FURTHEST);
+
+    assertThat(outline(plan).why())
+        .containsExactly(
+            "So. That is in a callback, after the Find that Planner/1 had sent at Planner.java:55.");
+  }
+
+  @Test
+  void aStopGetsTheLineOfTheMessageBeforeIt() {
+    String close = at("Export.java:42", send("Exporter/1", "Close"));
+    String closed = at("Writer.java:9", send("Writer/1", "Closed", tell(close, "Writer/1")));
+    remark(event(Event.Kind.STOP, "Writer/1", "", closed), Remark.Kind.END);
+
+    assertThat(outline(send("Exporter/1", "Write")).why())
+        .singleElement()
+        .asString()
+        .endsWith("is Close, which Exporter/1 sent at Export.java:42.");
+  }
+
+  @Test
+  void aMessageThatIsSentAgainWithNoAnswerIsNoted() {
+    String bill = tell(send("main", "Bill"), "Biller/1");
+    String first = inCallback(send("Biller/1", "Debit", bill), Map.of("invoice", 8));
+    inCallback(send("Biller/1", "Debit", bill), Map.of("invoice", 9));
+    String refusal = tell(send("Bank/1", "Busy", tell(first, "Bank/1")), "Biller/1");
+    inCallback(send("Biller/1", "Debit", refusal), Map.of("invoice", 8));
+    String retry = inCallback(send("Biller/1", "Debit", bill), Map.of("invoice", 8));
+
+    assertThat(outline(retry).rows())
+        .filteredOn(row -> row.note() != null)
+        .extracting(row -> row.event() + " " + row.note())
+        .containsExactly(retry + " sent again after 6.0 ms, not on an answer");
+  }
+
+  private String at(String line, String id) {
+    events.set(place(id), events.get(place(id)).from("Helper.java:1", line));
+    return id;
+  }
+
+  private void remark(String id, Remark.Kind kind) {
+    events.set(place(id), events.get(place(id)).withRemarks(List.of(new Remark(kind, "So."))));
+  }
+
+  private String inCallback(String id, Map<String, @Nullable Object> fields) {
+    Event was = events.get(place(id));
+    events.set(
+        place(id),
+        new Event(
+            id, was.kind(), "n", was.actor(), null, null, 1L, true, was.message(), fields,
+            was.time()));
+    return id;
   }
 
   private List<String> rows(Outline outline) {
