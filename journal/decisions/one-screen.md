@@ -49,4 +49,21 @@ Two readers, both models that had seen nothing else, each got the five reports o
 For `checkout` it named line 53, the trigger, which should wait for `Paid`. The planted line is 51, the fork, whose answer nobody waits for.
 Both found these confusing: "got this far" has no line, a time-out that caused a retry is not shown, and names such as "Orders orders" read like slips. The terminal's `20>` and `40x` have no legend, and "missing" names an event that the table shows as the match.
 
+### What their complaints changed
+
+| Complaint | Now |
+|---|---|
+| The trigger's line was named, and not the fork's | `why` gives the fork's line, and says which event did not wait for what. It says so only where that is proven |
+| "got this far" has no line | A callback gets the line of the question that it came after, and a handler its class. A stop gets the line of the last message that led to it |
+| A time-out is not shown | A future's time-out leaves no record. So a callback's repeated send is marked if nothing of the first is among its causes |
+| "Orders orders" | An actor that is named after its kind is named once |
+| No legend | One line under the table explains each sign that is used |
+| "missing" beside a match | It is printed only where there is no match |
+
+Five more programs were then written, with other kinds of bugs: a sender that is read in a callback, an answer that `whenComplete` drops, an argument that is worked out too soon,
+a failure that counts as success, and a wrong key. One change came after we had seen their reports. In `leases` the new sentence named only the fork's line, which is innocent there.
+So where the trigger's own message leaves beside the fork, `why` gives that line too.
+
+Each planted bug is on a line that sends. One on a line that only joins futures, such as `anyOf` for `allOf`, is in no report.
+
 A callback has no line. In `booking` the faulty callback shares its line with its ask, so that bug is easier to place than others of its kind would be.

@@ -2,12 +2,14 @@ package io.causeline.report.outline;
 
 import io.causeline.report.BuiltIns;
 import io.causeline.report.Event;
+import io.causeline.report.Link;
 import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -17,6 +19,35 @@ final class Leads {
 
   Leads(ChainGraph chain) {
     this.chain = chain;
+  }
+
+  /**
+   * For a trigger whose message left the fork's own step with no other awaited. Then either send
+   * can be at fault: the one that nobody waits for, or the one that comes too soon.
+   */
+  Optional<String> toEarlySend(int trigger, int fork) {
+    boolean isSend = BuiltIns.isOwnSend(chain.get(trigger));
+    int sent = isSend ? trigger : chain.before(trigger, Link.Kind.MESSAGE);
+    if (sent == ChainGraph.NONE || pastOf(fork).get(sent)) {
+      return Optional.empty();
+    }
+    BitSet since = pastOf(sent);
+    since.andNot(pastOf(fork));
+    Event send = chain.get(sent);
+    Event forking = chain.get(fork);
+    boolean isBeside =
+        since.stream()
+            .mapToObj(chain::get)
+            .allMatch(
+                it ->
+                    it.who().equals(forking.who())
+                        && Objects.equals(it.step(), forking.step())
+                        && (it.kind() != Event.Kind.RECEIVE || BuiltIns.isNameless(it)));
+    return isBeside && BuiltIns.isOwnSend(send) && send.source() != null
+        ? Optional.of(
+            "The %s itself was sent right beside that, at %s, with no message awaited between."
+                .formatted(send.message(), send.ownLine()))
+        : Optional.empty();
   }
 
   /** For the end of a branch. A callback has no line, but the question that it waited on has. */

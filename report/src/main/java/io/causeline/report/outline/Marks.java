@@ -43,7 +43,13 @@ final class Marks {
       mark(match, Part.MATCH);
       Standing standing = chain.placeOf(match) == NONE ? null : chain.get(match).standing();
       if (standing != null) {
-        why.add(standing.text());
+        int trigger = chain.placeOf(report.trigger());
+        int fork = chain.placeOf(standing.fork());
+        boolean isTooSoon = report.missing() != null && report.complete();
+        why.add(
+            isTooSoon && trigger != NONE && fork != NONE
+                ? followed(standing.text(), new Leads(chain).toEarlySend(trigger, fork))
+                : standing.text());
         mark(standing.fork(), Part.FORK);
         mark(standing.leaves(), Part.LEAVES);
         set(ofVerdict, standing.parting());
@@ -71,11 +77,15 @@ final class Marks {
         if (remark.kind() == Remark.Kind.CUT || remark.kind() == Remark.Kind.MEANT_FOR) {
           notes.merge(place, remark.text(), (one, other) -> one + "; " + other);
         } else {
-          why.add(remark.text() + leadFrom(place, remark).map(it -> " " + it).orElse(""));
+          why.add(followed(remark.text(), leadFrom(place, remark)));
         }
       }
     }
     latestCuts.values().forEach(kept::set);
+  }
+
+  private static String followed(String text, Optional<String> lead) {
+    return lead.map(it -> text + " " + it).orElse(text);
   }
 
   private Optional<String> leadFrom(int place, Remark remark) {

@@ -21,6 +21,7 @@ class OutlineTest {
   private final List<Event> events = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
   private final List<String> matches = new ArrayList<>();
+  private @Nullable String missing;
   private Instant now = Instant.EPOCH;
 
   @Test
@@ -137,6 +138,21 @@ class OutlineTest {
   }
 
   @Test
+  void aTriggerThatLeftBesideTheForkGetsItsLineToo() {
+    String granted = tell(send("main", "Granted"), "Editor/1");
+    String fork = send("Editor/1", "Load", granted);
+    match(send("Pages/1", "Saved", tell(fork, "Pages/1")), fork);
+    String early = at("Editor.java:45", send("Editor/1", "GiveBack", granted));
+    String answer = tell(send("Locks/1", "Free", tell(early, "Locks/1")), "Editor/1");
+    missing = "Saved";
+
+    assertThat(outline(tell(early, "Locks/1")).why().get(0))
+        .contains("The GiveBack itself was sent right beside that, at Editor.java:45");
+    assertThat(outline(at("Editor.java:46", send("Editor/1", "Done", answer))).why())
+        .containsExactly("It is early.");
+  }
+
+  @Test
   void aStopGetsTheLineOfTheMessageBeforeIt() {
     String close = at("Export.java:42", send("Exporter/1", "Close"));
     String closed = at("Writer.java:9", send("Writer/1", "Closed", tell(close, "Writer/1")));
@@ -194,7 +210,7 @@ class OutlineTest {
   private Outline outline(String trigger) {
     return Outline.of(
         new Report(
-            "id", "rule", 1, "", "", Map.of(), trigger, matches, null, true, null, now, null,
+            "id", "rule", 1, "", "", Map.of(), trigger, matches, missing, true, null, now, null,
             events, links));
   }
 
