@@ -194,6 +194,8 @@ class CheckerTest(unittest.TestCase):
         self.add("feed", 15.5, after=1, changes=[[1, "early"]], next=1, more=True)
         self.versions["early"] = {"gap": gap(cause="behind")}
         self.expect()
+        self.versions["early"] = {"gap": gap(id="never-in-turn", cause="behind")}
+        self.expect("gaps-stay")
         self.versions["early"] = {"gap": gap(cause="skipped")}
         self.expect("one-feed")
 

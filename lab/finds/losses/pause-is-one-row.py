@@ -20,8 +20,8 @@ from harness.up import UpCluster
 
 EXACT = sys.argv[1:] == ["exact"]
 PAUSE = 25
-FAULTS = f"--pause 1=15 --pause-seconds {PAUSE} --kill 2=115 --witness-seconds 15"
-LOAD = "--nodes 4 --rate 1000 --actors 5000 --bug-rate 0.03 --seconds 170"
+FAULTS = f"--pause 1=15 --pause-seconds {PAUSE} --kill 2=100 --witness-seconds 15"
+LOAD = "--nodes 4 --rate 1000 --actors 5000 --bug-rate 0.03 --seconds 160"
 
 
 def is_checked(gap: Json) -> bool:

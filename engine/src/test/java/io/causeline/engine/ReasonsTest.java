@@ -105,7 +105,8 @@ class ReasonsTest {
 
     assertThat(marked(report, Outline.Part.FORK)).containsExactly("Shipment/7 SEND Capture");
     assertThat(marked(report, Outline.Part.LEAVES)).containsExactly("Cache/1 RECEIVE Long");
-    assertThat(why(report)).contains("leaves them by Cache 1.")
+    assertThat(why(report))
+        .contains("leaves them by Cache 1.")
         .contains("that led to the Ack, and the Release did not wait for it by an allowed path.");
   }
 

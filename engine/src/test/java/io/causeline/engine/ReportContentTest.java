@@ -259,7 +259,19 @@ class ReportContentTest {
                 idOf(report, "Shipment/7 RECEIVE Long"),
                 Link.Kind.SAME_ACTOR));
     assertThat(standing(report).fork()).isEqualTo(idOf(report, "Shipment/7 SEND String"));
-    assertThat(standing(report).text()).endsWith("Ack, and the Release did not wait for it.");
+    assertThat(standing(report).text()).as("so near in time").doesNotContain("did not wait");
+  }
+
+  @Test
+  void aProvenRaceSaysWhatWasNotWaitedFor() throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity shipment = scene.east.start("Shipment", 7);
+    scene.west.start("Payment", 7).receives(shipment.wakes().sends("capture")).sends(new Ack(7));
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 1).receives(shipment.wakes().sends("request")).sends(new Release(7));
+
+    assertThat(standing(onlyReport(scene)).text())
+        .endsWith("that led to the Ack, and the Release did not wait for it.");
   }
 
   @Test

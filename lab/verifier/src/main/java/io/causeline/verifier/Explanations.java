@@ -1,6 +1,7 @@
 package io.causeline.verifier;
 
 import io.causeline.report.Event;
+import io.causeline.report.Link;
 import io.causeline.report.Remark;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
@@ -79,7 +80,7 @@ final class Explanations {
       // Only the allowed paths count here, so a later event may be common to both chains.
       checkParting(match, standing, false);
     }
-    checkFork(match, placed(standing.fork()), placed(standing.parting()));
+    checkFork(match, standing);
     checkLeaving(match, placed(standing.leaves()));
   }
 
@@ -88,14 +89,27 @@ final class Explanations {
     return id == null ? Run.NONE : chain.event(id);
   }
 
-  private void checkFork(int match, int fork, int parting) {
-    if (fork != Run.NONE
-        && parting != Run.NONE
-        && !(run.isSend(fork)
-            && leadsTo(fork, match)
-            && (leadsTo(parting, fork) || leadsTo(fork, parting)))) {
+  /** Where no log holds the parting, the report's own links must place it. */
+  private void checkFork(int match, Standing standing) {
+    String forkId = standing.fork();
+    String partingId = standing.parting();
+    int fork = placed(forkId);
+    if (forkId == null || partingId == null || fork == Run.NONE) {
+      return;
+    }
+    int parting = placed(partingId);
+    boolean isByParting =
+        parting == Run.NONE
+            ? (isLinked(partingId, forkId) || isLinked(forkId, partingId))
+                && isLinked(partingId, report.trigger())
+            : leadsTo(parting, fork) || leadsTo(fork, parting);
+    if (!(run.isSend(fork) && leadsTo(fork, match) && isByParting)) {
       untrue("its fork is no send on the way to its match", fork);
     }
+  }
+
+  private boolean isLinked(String from, String to) {
+    return Link.reached(report.links(), List.of(from), Link::from, Link::to).contains(to);
   }
 
   private void checkLeaving(int match, int leaving) {

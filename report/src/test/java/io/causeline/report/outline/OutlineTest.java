@@ -193,7 +193,16 @@ class OutlineTest {
     events.set(
         place(id),
         new Event(
-            id, was.kind(), "n", was.actor(), null, null, 1L, true, was.message(), fields,
+            id,
+            was.kind(),
+            "n",
+            was.actor(),
+            null,
+            null,
+            1L,
+            true,
+            was.message(),
+            fields,
             was.time()));
     return id;
   }
