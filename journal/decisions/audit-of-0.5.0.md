@@ -13,7 +13,7 @@ allowed only for a violation that was settled while the majority was gone.
 
 ## Random faults on one machine
 
-This is one run of `schedule 5006007`, [taken on one machine](../../docs/audit.md#on-one-machine) at commit 3fb7fdc2, which has all but the last few fixes of 0.5.0. It had 8 cores of a busy AMD EPYC virtual machine of 32.
+This is one run of `schedule 5006007`, [taken on one machine](../../lab/audit/README.md#on-one-machine) at commit 3fb7fdc2, which has all but the last few fixes of 0.5.0. It had 8 cores of a busy AMD EPYC virtual machine of 32.
 In half an hour there were 93 million messages, 172,507 recorded calls and six outages of the majority.
 
 **The run fails two checks of time.** All 3,762 violations became reports. Nothing was false, missed, lost or changed, and no monitor exited by itself.

@@ -157,7 +157,7 @@ These ran on the final product, but were written and run by the author of the mi
 
 ### Random cases
 
-The target is a million new cases of the [property test](../../lab/conformance/README.md) and 10,000 new seeds of the [simulation](../../docs/verifying.md#the-seeded-simulation)
+The target is a million new cases of the [property test](../../lab/conformance/README.md) and 10,000 new seeds of the [simulation](../../lab/README.md#the-seeded-simulation)
 on the last commit. **It was not reached,** since that [takes about 30 core-hours](cost-of-sweeps.md). These ran on the code of 25bb50b4:
 
 | Test | Ran | False, missed, changed or late | Other failures |

@@ -1,6 +1,6 @@
 """A seeded list of faults for five monitors, m0 to m4, and two halves of an application, a0 and a1.
 
-It causes none of them. docs/audit.md says what each step means.
+It causes none of them. lab/audit/README.md says what each step means.
 """
 
 import random

@@ -9,6 +9,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.rules.SourceText;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,9 +34,8 @@ class ExamplesTest {
   Stream<DynamicTest> manual() throws IOException, RuleException {
     RuleSet freight = RuleCompiler.compile(Path.of("../examples/freight.rules"));
     return Stream.concat(
-        samples("language.md", "rules")
-            .map(text -> dynamicTest(text, () -> RuleCompiler.compile("language.md", text))),
-        samples("rule-tests.md", "tests")
+        samples("rules").map(text -> dynamicTest(text, () -> RuleCompiler.compile("sample", text))),
+        samples("tests")
             .map(text -> dynamicTest(text, () -> assertPass(RuleTests.run(freight, "", text)))));
   }
 
@@ -61,10 +61,16 @@ class ExamplesTest {
         .isEmpty();
   }
 
-  private static Stream<String> samples(String page, String language) throws IOException {
+  private static Stream<String> samples(String language) throws IOException {
+    StringBuilder manual = new StringBuilder(Files.readString(Path.of("../README.md")));
+    try (DirectoryStream<Path> pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
+      for (Path page : pages) {
+        manual.append(Files.readString(page));
+      }
+    }
     List<String> blocks =
         Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../docs", page)))
+            .matcher(manual)
             .results()
             .map(block -> block.group(1))
             .toList();

@@ -3,7 +3,7 @@ package io.causeline.report;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** Why a gap is there, for programs. Its reason says so for people. docs/reports.md lists them. */
+/** Why a gap is there, for programs. Its reason says so for people. docs/json.md lists them. */
 public enum Cause {
   // A node's own records are missing.
   NODE_SILENT,
