@@ -84,3 +84,15 @@ Older entries keep the old names. Classes that only moved to a subpackage are no
 | `recorder.SourcesTest` | `recorder.fields.SourceLinesTest` |
 | `wire.protocol.Frame` | `wire.protocol.AgentMessage` |
 | `wire.protocol.Frames` | `wire.protocol.AgentMessages` |
+
+## A second pass
+
+| Was | Is |
+|---|---|
+| `agent.trace.tasks.Act` | `ObservableChange` |
+| `engine.slice.stored.OldSlices` | `ArchiveKeeper`, since `Old` elsewhere means an earlier release's |
+| `engine.state.OldRows` | `OldCheckpointRows` |
+| `monitor.intake.Afterlife` | `GoneNodeSpool` |
+| `monitor.intake.Salvage` | `RestoredSpool` |
+| `recorder.Standstill` | `ExitBarrier`. A standstill is now only time that a clock has missed |
+| `recorder.shipper.clock.Hindsight` | `UnmeasuredSpan` |

@@ -29,3 +29,22 @@ For the finds, each script's imports and file names were resolved before and aft
 | Maven modules for the ring and the shipper | They need those cuts first |
 | `PYTHONPATH` from `run`, in place of each folder's link to `harness` | A script could no longer be run by itself |
 | Each script in the folder of its own subject | Most share a set-up and an application with their series. A series went to its main subject whole, but for 26 scripts |
+
+## The other modules
+
+`cli` had 103 files in one package, `wire` 66, `ledger.store` 59 and `api` 49. Ten pairs of the ledger's packages imported each other, and so did one or two in `monitor`, `report` and `rules`.
+
+| Was | Is |
+|---|---|
+| `cli` | `terminal`, `cluster`, `rules`, `reports`, `operate`, `gate`, `witness` and `lab` |
+| `wire` | With `batch` and `gate` |
+| `api` | With `server` and `webhook` |
+| `ledger` | Nine layers, which its `package-info` lists. The root has only the interface and its values |
+
+We expected the ledger to need interfaces. Moving classes removed all but three links, and those were a constant, a comparator and two flags.
+About 440 more members became public. `ArchitectureTest` now refuses a circle in eight modules.
+
+**The agent and the recorder are still in circles, and no move can end that.** In the agent, 95 classes around `Frame`, `TracedActor` and `Completion` each lead to all the others, and in the recorder about 90 do.
+No division into packages of 45 files is then free of circles. The recorder's would fall with the cuts above. The agent's needs interfaces on every message's path, and was not tried.
+
+The simulation is still among `monitor`'s tests. It reaches into package-private parts of `monitor`, `ledger` and `wire`, which a module of its own would have to open.

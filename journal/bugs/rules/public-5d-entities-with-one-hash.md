@@ -38,3 +38,20 @@ The cluster's id is secret only from those who choose entities' ids. Whoever can
 **What is left.** Rows from before 0.8.0 do not hold their keys, so two runs whose keys share a code left the same checkpoint. Keys get their secret only once all clauses start afresh.
 
 **Tests.** `lab/finds/run public-5d`, and `CraftedKeysTest`.
+
+## Can an upgraded cluster guard its new rows?
+
+**Its old rows cannot be guarded.** Take two runs under 0.7.0. In one, key A has had its `Ack`. In the other, key B has, which shares A's hash. Both leave the same checkpoint.
+After the upgrade A's `Release` comes. It holds in the first run and is a violation in the second. Only a gap for every old row would be right in both, and that is `rules clear`.
+
+**Its new rows could be, and are not.** We weighed these on paper, and built none.
+
+| Way | Why not |
+|---|---|
+| Guard every key, and find an old row by the upper half of its hash, which the secret leaves alone | With a million old rows, one new key in 4,000 would take a stranger's row. That is a wrong answer in ordinary use |
+| Send both hashes with each cell, and rename an old row when its key next comes | It is exact. But ended histories, watches, suspects and the notes' codes are all kept under the old hash, and each one that is missed gives false reports after an ordinary upgrade, as the first attempt did |
+| Keep the public hash, and add a secret tag to each cell, so that two tags in one row give a gap | A cell has no spare bit. Upgraded clusters would pay a word for each cell, and a test on each short path, for ever |
+| Run each old clause beside a guarded twin, and hand its triggers over after one window | It does not end for a clause with a `history` |
+| Start all clauses afresh at the upgrade | It is one line, and sound. It blinds every long window of every cluster once, which store-3 forbids |
+
+So the bug stays listed for clusters that come from 0.7.0 or earlier and whose keys an attacker chooses. The second way is the one to build.

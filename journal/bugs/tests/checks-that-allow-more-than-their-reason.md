@@ -6,7 +6,7 @@
 |---|---|---|
 | `SingleFaultsTest`, on findings that waited long | It demands no refusal, where it demanded some. No test of the simulation now has the ledger refuse findings as too late, though `SimLedger` still has that path | Open. Test the path, or delete it |
 | `SingleFaultsTest.gapsThatComeLongAfterwardsLieUnderTheOverdueGap` | An existing gap whose start moves back | Fixed |
-| `lab/check upgrade` | Any exit 2 of the old simulator, whatever its cause | Open |
+| `lab/check upgrade` | Any exit 2 of the old simulator, whatever its cause | Fixed. It must have failed on a new cause of a gap |
 | `ChainDuties` | Nine matches after any earlier exit, however unrelated | Fixed. It allows one more for each shown match, up to three, that comes before an exit which may be the crossing that the trigger's past has read. The contract allows the same for a match whose order may pass between namesakes, which the old check wrongly refused (seed 27000000221) |
 | `ReportAudit.hasBindingsOf` | A race's suspect that leaves out any value but the trigger's. The manual drops only those that differ | Open |
 | `Simulation` | Any count that is too high, if it says `inexact` | It stands. Only a lost majority or a full log may say so, and then nothing bounds the count |
@@ -27,12 +27,12 @@ It too was by someone who made none of them, and ran nothing.
 |---|---|---|
 | `SlowMonitorsTest` | Its slowdown moved from 15 to 35 s, past the new half minute in which no share moves | The first form is back beside it, and fails: slow-after-takeover |
 | `SingleFaultsTest.gapsThatComeLongAfterwardsLieUnderTheOverdueGap` | An overdue gap that closes too early | Fixed |
-| `LateWithLittleRoomTest` | It runs with no secret for ids. With one, two of its seven cases run out of room, since its sizes suit one identity | Open. It should size itself |
-| `OldCheckpointsTest` | It runs with no secret too. One reader found that weaker, and one found the test stricter | Open |
-| `lab/check upgrade` and `pekko-upgrade` | In the load just after the upgrade, any of 17 rules with no report. Only three have a reason. The last load of the second was made twice as long after it had failed | Open |
+| `LateWithLittleRoomTest` | It runs with no secret for ids. With one, two of its seven cases run out of room, since its sizes suit one identity | Open. Both cases already size their room by the state, so the product may be at fault: with half as much room again, one partition forgets all its open matches, under a gap |
+| `OldCheckpointsTest` | It runs with no secret too. One reader found that weaker, and one found the test stricter | It stands. The old releases wrote those checkpoints with no secret, and a cluster that starts from them has none for its keys |
+| `lab/check upgrade` and `pekko-upgrade` | In the load just after the upgrade, any of 17 rules with no report. Only three have a reason. The last load of the second was made twice as long after it had failed | Fixed. Each of the 17 needs a report. The long load may lack only half the share of reports, so no more than the short one could |
 | The find pause-is-one-row | A count that is 1% too high, and a row for a slow search. Its kill also moved from 100 to 115 s, for no stated reason | The strict form is the open find left-too-high |
-| The audit's `one_feed` | An overdue gap that is shown out of turn, and never again in its turn | Open |
-| `Explanations` | A fork whose `parting` is in no log goes unchecked | Open |
+| The audit's `one_feed` | An overdue gap that is shown out of turn, and never again in its turn | It stands, since `gaps_stay` fails then. The checker's tests now show that |
+| `Explanations` | A fork whose `parting` is in no log goes unchecked | Fixed. The fork is held to the log, and the parting to the report's own links |
 
 Nobody but their authors has read `OutlineAudit`, `bench/surge/goodput`'s new limit and `lab/rolling`.
 The simulation's `BACKLOG` failed for seed 1 at 81a0c9de8, by 0.1 s, and passes on later commits. No change was aimed at it, so that may be only other dice. It is of the kind of K19-600630.

@@ -20,8 +20,8 @@ import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.slice.SliceOwner;
+import io.causeline.engine.slice.stored.ArchiveKeeper;
 import io.causeline.engine.slice.stored.HeldRecords;
-import io.causeline.engine.slice.stored.OldSlices;
 import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.engine.story.Respondent;
 import io.causeline.engine.story.Sources;
@@ -121,7 +121,7 @@ public final class Engine {
     final int number;
     final String name;
     ArchiveFiles files;
-    OldSlices old;
+    ArchiveKeeper old;
     SliceOwner slices;
     RecentStates states;
     KeyOwner keys;
@@ -135,7 +135,7 @@ public final class Engine {
     }
 
     void start() {
-      old = new OldSlices(config, pieces, () -> files, this, () -> {}, problem -> {});
+      old = new ArchiveKeeper(config, pieces, () -> files, this, () -> {}, problem -> {});
       slices = new SliceOwner(config, this, old, this);
       states = new RecentStates(config);
       keys = new KeyOwner(config, this, states);

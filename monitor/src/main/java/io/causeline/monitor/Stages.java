@@ -8,7 +8,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.slice.SliceOwner;
-import io.causeline.engine.slice.stored.OldSlices;
+import io.causeline.engine.slice.stored.ArchiveKeeper;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.KeyStage;
 import io.causeline.monitor.check.Rulebook;
@@ -75,7 +75,7 @@ public final class Stages {
   final Relay relay;
   final Intake intake;
   final SliceStage slices;
-  final OldSlices old;
+  final ArchiveKeeper old;
   final KeyStage keys;
   final Keeper keeper;
   final Lookout lookout;
@@ -157,7 +157,7 @@ public final class Stages {
     keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, queues);
     Post post = new EnginePost();
     old =
-        new OldSlices(
+        new ArchiveKeeper(
             engineConfig(false),
             store.index(),
             () -> machine.archiveFiles(around.peers().lineage()),

@@ -49,7 +49,7 @@ public final class RecordWriter {
   private static final long UNRECORDED = Stamp.unknownAsOf(0, 0);
 
   public final Losses losses = new Losses();
-  public final Standstill exit = new Standstill();
+  public final ExitBarrier exit = new ExitBarrier();
   private final Memory untilShared = Memory.onHeap(Segment.LOSSES);
   final Ties ties = new Ties(untilShared);
   final FoundNames foundNames = new FoundNames(untilShared);

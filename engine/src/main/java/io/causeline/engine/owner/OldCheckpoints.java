@@ -5,7 +5,7 @@ import io.causeline.engine.loss.OldLosses;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.state.HeldBack;
 import io.causeline.engine.state.KeptSuspects;
-import io.causeline.engine.state.OldRows;
+import io.causeline.engine.state.OldCheckpointRows;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
@@ -60,7 +60,7 @@ final class OldCheckpoints {
     OldLosses.convert(in, out, !isOldest, latest);
     copyRenumbering();
     convertCounts(checkedThrough);
-    out.blob(OldRows.convert(in, !isOldest));
+    out.blob(OldCheckpointRows.convert(in, !isOldest));
     convertResidences();
     convertEndedHistories();
     writeWords(out.varint(latest), isOldest ? new long[0] : Messages.words(in)); // Shown suspects.

@@ -6,8 +6,8 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.past.Keepers;
 import io.causeline.engine.pieces.PieceSource;
+import io.causeline.engine.slice.stored.ArchiveKeeper;
 import io.causeline.engine.slice.stored.HeldRecords;
-import io.causeline.engine.slice.stored.OldSlices;
 import io.causeline.engine.story.BadQuery;
 import io.causeline.engine.story.Respondent;
 import io.causeline.engine.story.Telling;
@@ -59,7 +59,7 @@ public final class Stories implements AutoCloseable {
       Rulebook rulebook,
       Supplier<Assignment> assignment,
       PieceSource log,
-      OldSlices archive,
+      ArchiveKeeper archive,
       KeyStage keys,
       Runnable wakeKeys,
       Runaways runaways,

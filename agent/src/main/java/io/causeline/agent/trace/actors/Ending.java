@@ -8,9 +8,9 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Act;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Folds;
+import io.causeline.agent.trace.tasks.ObservableChange;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
@@ -73,9 +73,11 @@ public final class Ending {
   }
 
   /** The request for which an actor is stopping. Only a relay keeps it. */
-  static Act request(@Nullable TracedActor traced) {
+  static ObservableChange request(@Nullable TracedActor traced) {
     Ending ending = traced == null || traced.recorded ? null : traced.ending;
-    return ending == null ? Act.UNKNOWN : Act.at(ending.requestRecord, ending.requestTick);
+    return ending == null
+        ? ObservableChange.UNKNOWN
+        : ObservableChange.at(ending.requestRecord, ending.requestTick);
   }
 
   /** Keeps the first request to stop a relay. Its end may have to wait for its children's. */

@@ -4,7 +4,7 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Act;
+import io.causeline.agent.trace.tasks.ObservableChange;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,12 +19,12 @@ public final class SpawnAttempt {
   private static final Set<SpawnAttempt> UNDER_WAY = ConcurrentHashMap.newKeySet();
 
   /** The spawns of actors that are deployed on other nodes. */
-  private static final IdentityTable<Act> REMOTE = new IdentityTable<>();
+  private static final IdentityTable<ObservableChange> REMOTE = new IdentityTable<>();
 
   private final Holder parent;
   private final String name;
   private final Thread thread = Thread.currentThread();
-  private final Act act = Act.now();
+  private final ObservableChange act = ObservableChange.now();
 
   /** Who had the name at first. It may end just after the refusal. */
   private final @Nullable Object earlierChild;
@@ -70,18 +70,18 @@ public final class SpawnAttempt {
       return;
     }
     if (Framework.isA(failure.getClass(), "actor.InvalidActorNameException")) {
-      Act.follow(List.of(takingOfName()));
+      ObservableChange.follow(List.of(takingOfName()));
     } else if (failure instanceof IllegalStateException) {
-      Act.follow(List.of(Ending.request((TracedActor) parent.causelineHeld())));
+      ObservableChange.follow(List.of(Ending.request((TracedActor) parent.causelineHeld())));
     }
   }
 
-  private Act takingOfName() {
+  private ObservableChange takingOfName() {
     // The winner enters its child before it leaves the set, so one of these two looks finds it.
     List<SpawnAttempt> rivals = UNDER_WAY.stream().filter(it -> it.isFor(parent, name)).toList();
     Object child = earlierChild == null ? child() : earlierChild;
     if (child != null) {
-      Act spawn =
+      ObservableChange spawn =
           Deaths.tracedActorOf(child) instanceof TracedActor traced
               ? traced.spawn()
               : REMOTE.get(child);
@@ -94,7 +94,7 @@ public final class SpawnAttempt {
         return rival.act;
       }
     }
-    return rivals.size() == 1 && entry() != null ? rivals.get(0).act : Act.UNKNOWN;
+    return rivals.size() == 1 && entry() != null ? rivals.get(0).act : ObservableChange.UNKNOWN;
   }
 
   private boolean isFor(Object parent, String name) {

@@ -10,7 +10,7 @@ import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.tasks.Act;
+import io.causeline.agent.trace.tasks.ObservableChange;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ThreadNames;
@@ -173,8 +173,8 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     spawnTick = tick;
   }
 
-  Act spawn() {
-    return Act.at(spawnRecord, spawnTick);
+  ObservableChange spawn() {
+    return ObservableChange.at(spawnRecord, spawnTick);
   }
 
   private TracedActor(TracedActor whole) {

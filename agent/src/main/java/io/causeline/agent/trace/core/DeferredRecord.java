@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.core;
 
 import io.causeline.agent.trace.Node;
-import io.causeline.recorder.Standstill;
+import io.causeline.recorder.ExitBarrier;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import java.time.Duration;
@@ -30,7 +30,7 @@ public final class DeferredRecord {
   private static final int BEING_PAID = 2;
   private static final int TAKEN_OVER = 3;
 
-  private static final Standstill EXIT = new Standstill();
+  private static final ExitBarrier EXIT = new ExitBarrier();
   private static final Set<DeferredRecord> ALL =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 

@@ -52,25 +52,25 @@ public final class Breaker {
   private static final class Past {
     private static final int ACTS_MAX = 32;
 
-    final AtomicReference<List<Act>> acts = new AtomicReference<>(List.of());
+    final AtomicReference<List<ObservableChange>> acts = new AtomicReference<>(List.of());
 
     /** Whether a result has ended the half-open state this way. Only the first counts. */
     boolean decided;
 
-    void set(List<Act> earlier, List<Act> later) {
-      List<Act> all = new ArrayList<>(earlier);
+    void set(List<ObservableChange> earlier, List<ObservableChange> later) {
+      List<ObservableChange> all = new ArrayList<>(earlier);
       all.addAll(later);
       acts.set(all);
     }
 
-    List<Act> get() {
+    List<ObservableChange> get() {
       return requireNonNull(acts.get());
     }
 
     void foldIfOver(int count) {
-      List<Act> all = get();
+      List<ObservableChange> all = get();
       if (all.size() > count) {
-        acts.compareAndSet(all, Act.fold(all));
+        acts.compareAndSet(all, ObservableChange.fold(all));
       }
     }
   }
@@ -94,7 +94,7 @@ public final class Breaker {
   /** Notes that the running code has found its breaker in this state. */
   private static void found(Object state) {
     Breaker notes = of(state);
-    Act.follow((state instanceof AtomicInteger ? notes.closed : notes.opened).get());
+    ObservableChange.follow((state instanceof AtomicInteger ? notes.closed : notes.opened).get());
   }
 
   /** The same for the answer to a question, during which the state may have changed. */
@@ -127,7 +127,7 @@ public final class Breaker {
   /** Notes that the running code is about to add a listener. */
   public void listen(String event) {
     Past adders = listening.computeIfAbsent(event, none -> new Past());
-    List<Act> adding = List.of(Act.now());
+    List<ObservableChange> adding = List.of(ObservableChange.now());
     synchronized (this) {
       adders.set(adders.get(), adding);
     }
@@ -139,7 +139,7 @@ public final class Breaker {
     Past adders = listening.get(event);
     if (adders != null) {
       leaveReply();
-      Act.follow(adders.get());
+      ObservableChange.follow(adders.get());
     }
   }
 
@@ -155,7 +155,7 @@ public final class Breaker {
   public static void decide(Object halfOpen, boolean closes) {
     Breaker notes = of(halfOpen);
     Past next = closes ? notes.closed : notes.opened;
-    Act result = Act.now();
+    ObservableChange result = ObservableChange.now();
     synchronized (notes) {
       if (next.decided || notes.read(STATE) != halfOpen) {
         return;
@@ -172,7 +172,7 @@ public final class Breaker {
     int count = 0;
     try {
       Breaker notes = of(closed);
-      Act failure = Act.now();
+      ObservableChange failure = ObservableChange.now();
       boolean trips;
       synchronized (notes) {
         count = closed.incrementAndGet();
@@ -199,8 +199,8 @@ public final class Breaker {
     boolean granted = false;
     try {
       Breaker notes = of(halfOpen);
-      List<Act> call = List.of(Act.now());
-      List<Act> rival = List.of();
+      List<ObservableChange> call = List.of(ObservableChange.now());
+      List<ObservableChange> rival = List.of();
       synchronized (notes) {
         granted = halfOpen.compareAndSet(expected, next);
         asked = true;
@@ -211,7 +211,7 @@ public final class Breaker {
         }
       }
       if (!granted) {
-        Act.follow(rival);
+        ObservableChange.follow(rival);
         notes.tell(REFUSAL);
       }
     } catch (Throwable failure) {

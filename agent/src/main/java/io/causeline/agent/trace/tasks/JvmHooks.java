@@ -16,10 +16,10 @@ public final class JvmHooks {
   private static final int ENDS_KEPT = 64;
 
   /** What each hook that has not begun comes after. */
-  private static final IdentityTable<List<Act>> HOOKS = new IdentityTable<>();
+  private static final IdentityTable<List<ObservableChange>> HOOKS = new IdentityTable<>();
 
   /** The latest ends of threads. An unknown past stands for those that were dropped. */
-  private static final Deque<Act> ENDS = new ArrayDeque<>();
+  private static final Deque<ObservableChange> ENDS = new ArrayDeque<>();
 
   private static volatile boolean outOfThreads;
   private static volatile boolean started;
@@ -28,7 +28,7 @@ public final class JvmHooks {
 
   /** Notes that the running code adds a hook. */
   public static void add(Thread hook) {
-    List<Act> added = List.of(Act.now());
+    List<ObservableChange> added = List.of(ObservableChange.now());
     HOOKS.update(hook, earlier -> added);
   }
 
@@ -41,11 +41,11 @@ public final class JvmHooks {
   static void noteEnd(Completion sends) {
     synchronized (ENDS) {
       for (Completion send = sends; send != null; send = send.also) {
-        ENDS.add(Act.at(send.record, send.tick));
+        ENDS.add(ObservableChange.at(send.record, send.tick));
         if (ENDS.size() > ENDS_KEPT) {
           ENDS.remove();
           ENDS.remove();
-          ENDS.addFirst(Act.UNKNOWN);
+          ENDS.addFirst(ObservableChange.UNKNOWN);
         }
       }
     }
@@ -53,7 +53,7 @@ public final class JvmHooks {
 
   /** Notes that the running code starts this thread, which may be a hook. */
   static void start(Thread thread) {
-    List<Act> added = HOOKS.get(thread);
+    List<ObservableChange> added = HOOKS.get(thread);
     if (added == null) {
       return;
     }
@@ -62,8 +62,8 @@ public final class JvmHooks {
       // A handler that exits never ends, and can no longer stash its message.
       frame.open();
     }
-    List<Act> past = new ArrayList<>(added);
-    past.add(Act.now());
+    List<ObservableChange> past = new ArrayList<>(added);
+    past.add(ObservableChange.now());
     if (outOfThreads) {
       synchronized (ENDS) {
         past.addAll(ENDS);
@@ -75,9 +75,9 @@ public final class JvmHooks {
 
   /** Gives the running thread its past, if it is a hook. */
   static void begin() {
-    List<Act> past = started ? HOOKS.get(Thread.currentThread()) : null;
+    List<ObservableChange> past = started ? HOOKS.get(Thread.currentThread()) : null;
     if (past != null) {
-      Act.follow(past);
+      ObservableChange.follow(past);
     }
   }
 }

@@ -47,13 +47,13 @@ public final class ShutdownTask {
   }
 
   private void begin() {
-    run = Continuation.begin(setUp, Act.now().past(), null, null);
+    run = Continuation.begin(setUp, ObservableChange.now().past(), null, null);
   }
 
   private void end() {
-    Act done = Act.now();
+    ObservableChange done = ObservableChange.now();
     Continuation.end(run);
     run = null;
-    Act.follow(List.of(done));
+    ObservableChange.follow(List.of(done));
   }
 }

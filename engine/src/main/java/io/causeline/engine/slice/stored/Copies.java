@@ -36,14 +36,14 @@ final class Copies {
   final PieceIndex index;
   final SpareTime spare;
   private final Sealer sealer;
-  private final OldSlices old;
+  private final ArchiveKeeper old;
   private final Situation situation;
   private final String self;
 
   private final WholeSlices reader = new WholeSlices();
   private final Map<Long, Sealed> sealed = new HashMap<>();
 
-  Copies(PieceSource log, OldSlices old, Situation situation, String self, SpareTime spare) {
+  Copies(PieceSource log, ArchiveKeeper old, Situation situation, String self, SpareTime spare) {
     this.log = log;
     index = log.index();
     sealer = new Sealer(log);
@@ -99,7 +99,7 @@ final class Copies {
   }
 
   /** Has the archive's thread do something when it has nothing else to do. Null if that fails. */
-  <T> @Nullable T ofArchive(OldSlices.Task<T> task) {
+  <T> @Nullable T ofArchive(ArchiveKeeper.Task<T> task) {
     spare.awaitTurn();
     return spare.await(old.whenIdle(task));
   }

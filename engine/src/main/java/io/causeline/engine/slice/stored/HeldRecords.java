@@ -30,7 +30,7 @@ public final class HeldRecords {
   private final Copies copies;
 
   public HeldRecords(
-      PieceSource log, OldSlices old, Situation situation, String self, SpareTime spare) {
+      PieceSource log, ArchiveKeeper old, Situation situation, String self, SpareTime spare) {
     copies = new Copies(log, old, situation, self, spare);
   }
 

@@ -13,7 +13,7 @@ import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.slice.SliceOwner;
-import io.causeline.engine.slice.stored.OldSlices;
+import io.causeline.engine.slice.stored.ArchiveKeeper;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.doubles.MemoryNode;
@@ -58,7 +58,7 @@ abstract class OneSliceOwner implements PieceSource, Post, Owners {
         new SliceOwner(
             config,
             this,
-            new OldSlices(config, index(), MemoryFiles::new, this, () -> {}, problem -> {}),
+            new ArchiveKeeper(config, index(), MemoryFiles::new, this, () -> {}, problem -> {}),
             this);
   }
 

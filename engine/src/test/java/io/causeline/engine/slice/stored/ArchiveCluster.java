@@ -105,12 +105,12 @@ final class ArchiveCluster implements Owners {
   final class Monitor implements Post {
     final String name;
     final Disk disk;
-    final OldSlices old;
+    final ArchiveKeeper old;
 
     Monitor(String name, Disk disk) {
       this.name = name;
       this.disk = disk;
-      old = new OldSlices(config, new PieceIndex(), () -> disk, this, () -> {}, problem -> {});
+      old = new ArchiveKeeper(config, new PieceIndex(), () -> disk, this, () -> {}, problem -> {});
     }
 
     @Override

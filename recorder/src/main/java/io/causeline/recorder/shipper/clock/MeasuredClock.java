@@ -27,7 +27,7 @@ public final class MeasuredClock {
   private static final long SLEW_NANOS = 10_000_000_000L;
 
   /** In a shorter time between two measurements, the drift is too small to matter. */
-  private static final long HINDSIGHT_NANOS_MIN = 60_000_000_000L;
+  private static final long UNMEASURED_NANOS_MIN = 60_000_000_000L;
 
   private final LongSupplier localNanos;
   private long offsetNanos;
@@ -43,7 +43,7 @@ public final class MeasuredClock {
   private boolean paceIsVoted = true;
   private int samples;
   private long lastHighestOffset;
-  private @Nullable Hindsight hindsight;
+  private @Nullable UnmeasuredSpan unmeasured;
 
   /** Null until the time is in use. */
   private @Nullable SharedClock shared;
@@ -99,7 +99,7 @@ public final class MeasuredClock {
     long lowest = (time - error) * 1000 - receivedNanos;
     long highest = (time + error + 1) * 1000 - sentNanos;
     long jump = 0;
-    hindsight = null;
+    unmeasured = null;
     lastHighestOffset = highest;
     if (samples++ > 0) {
       long elapsed = receivedNanos - measuredAt;
@@ -114,9 +114,9 @@ public final class MeasuredClock {
       if (apart <= drift) {
         lowest = Math.max(lowest, lowestOffset - drift);
         highest = Math.min(highest, highestOffset + drift);
-        if (elapsed >= HINDSIGHT_NANOS_MIN && drift == elapsed / DRIFT_DIVISOR) {
-          hindsight =
-              new Hindsight(
+        if (elapsed >= UNMEASURED_NANOS_MIN && drift == elapsed / DRIFT_DIVISOR) {
+          unmeasured =
+              new UnmeasuredSpan(
                   (measuredAt + offsetNanos) / 1000,
                   (receivedNanos + offsetNanos) / 1000,
                   micros(Math.max(highest - offsetNanos, offsetNanos - lowest)));
@@ -152,8 +152,8 @@ public final class MeasuredClock {
   }
 
   /** Null unless the last sample came after a long time, and showed neither a jump nor a slew. */
-  @Nullable Hindsight hindsight() {
-    return hindsight;
+  @Nullable UnmeasuredSpan unmeasured() {
+    return unmeasured;
   }
 
   /** From here on the time is in use, and never falls. Earlier samples may move it freely. */

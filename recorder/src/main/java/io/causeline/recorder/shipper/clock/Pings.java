@@ -141,9 +141,9 @@ public final class Pings {
     if (standstill != null) {
       spool.tell(offered, standstill);
     }
-    Hindsight hindsight = clock.hindsight();
-    if (hindsight != null) {
-      spool.narrowClockError(hindsight);
+    UnmeasuredSpan unmeasured = clock.unmeasured();
+    if (unmeasured != null) {
+      spool.narrowClockError(unmeasured);
     }
     while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
       answeredFor = unanswered.removeFirst().confirms();

@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
-import io.causeline.recorder.shipper.clock.Hindsight;
+import io.causeline.recorder.shipper.clock.UnmeasuredSpan;
 import io.causeline.recorder.shipper.link.Uplink;
 import io.causeline.wire.Notice;
 
@@ -21,7 +21,7 @@ public interface Batches {
   void widenClockError(long from, int micros);
 
   /** Lets the batches state a smaller clock error. One that stays too large is still true. */
-  default void narrowClockError(Hindsight hindsight) {}
+  default void narrowClockError(UnmeasuredSpan unmeasured) {}
 
   /** Has a batch that is yet to be sent tell of a standstill. Times from a tape need none. */
   default void tell(long batch, Notice.Standstill standstill) {}

@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
-import io.causeline.recorder.shipper.clock.Hindsight;
+import io.causeline.recorder.shipper.clock.UnmeasuredSpan;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
 import io.causeline.wire.batch.FinishedBatch;
@@ -19,7 +19,7 @@ public final class Spool implements Batches {
   /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
   private static final int BATCHES_MAX = 1 << 14;
 
-  private static final int HINDSIGHTS_MAX = 4;
+  private static final int UNMEASURED_SPANS_MAX = 4;
 
   /** A spool this small lies on the heap, so that an application's JVM can have one. */
   public static final int BYTES_MIN = 256 << 10;
@@ -35,7 +35,7 @@ public final class Spool implements Batches {
   private final long[] starts = new long[BATCHES_MAX];
 
   private final Deque<Jump> jumps = new ArrayDeque<>();
-  private final Deque<Hindsight> hindsights = new ArrayDeque<>();
+  private final Deque<UnmeasuredSpan> unmeasuredSpans = new ArrayDeque<>();
   private final Deque<Told> standstills = new ArrayDeque<>();
 
   /** The numbers of the batches that list all the node's peers. */
@@ -72,7 +72,7 @@ public final class Spool implements Batches {
 
   public void clear() {
     jumps.clear();
-    hindsights.clear();
+    unmeasuredSpans.clear();
     standstills.clear();
     listsOfPeers.clear();
     oldest = 0;
@@ -110,8 +110,8 @@ public final class Spool implements Batches {
     long start = starts[index(number)];
     long until = number + 1 == next ? end : starts[index(number + 1)];
     byte[] batch = CircularCopy.get(bytes, start, (int) (until - start));
-    for (Hindsight hindsight : hindsights) {
-      batch = FinishedBatch.withExactClockError(batch, hindsight::errorOf);
+    for (UnmeasuredSpan unmeasured : unmeasuredSpans) {
+      batch = FinishedBatch.withExactClockError(batch, unmeasured::errorOf);
     }
     for (Jump jump : jumps) {
       if (number >= jump.from() && number < jump.until()) {
@@ -133,11 +133,11 @@ public final class Spool implements Batches {
   }
 
   @Override
-  public void narrowClockError(Hindsight hindsight) {
-    if (hindsights.size() == HINDSIGHTS_MAX) {
-      hindsights.removeFirst();
+  public void narrowClockError(UnmeasuredSpan unmeasured) {
+    if (unmeasuredSpans.size() == UNMEASURED_SPANS_MAX) {
+      unmeasuredSpans.removeFirst();
     }
-    hindsights.addLast(hindsight);
+    unmeasuredSpans.addLast(unmeasured);
   }
 
   @Override

@@ -10,12 +10,12 @@ import io.causeline.wire.Notice;
  * Reads what a finder brings of a node that was declared gone. It is too late to check, but shows
  * whether that word was wrong.
  */
-final class Afterlife {
+final class GoneNodeSpool {
   final NodeState node;
   private long ranUntil;
   private long nextBatch;
 
-  Afterlife(NodeState node) {
+  GoneNodeSpool(NodeState node) {
     this.node = node;
   }
 

@@ -17,13 +17,13 @@ import io.causeline.wire.batch.BatchWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SalvageTest {
+class RestoredSpoolTest {
   private static final long RECOVERY = 10 * Outage.SALVAGED_MICROS;
 
   private static final Lineage LINEAGE = new Lineage(1, RECOVERY, 1, 1);
 
   private final BatchWriter writer = new BatchWriter(1);
-  private Salvage salvage = salvage(true, joined(1, 0), joined(2, 0));
+  private RestoredSpool spool = spool(true, joined(1, 0), joined(2, 0));
 
   @Test
   void itNamesASenderThatTheRosterLacksAndTakesNoMore() {
@@ -32,23 +32,23 @@ class SalvageTest {
     receiveFrom(3, 20);
     assertThat(takesUpTo(29)).isFalse();
     assertThat(takesUpTo(39)).isFalse();
-    assertThat(salvage.strangers()).containsExactly(3);
-    assertThat(salvage.isOver()).isFalse();
+    assertThat(spool.strangers()).containsExactly(3);
+    assertThat(spool.isOver()).isFalse();
   }
 
   @Test
   void itEndsThereIfNoStandInCanBeListed() {
     receiveFrom(2 + Lineage.LOST_IDS, 20);
     assertThat(takesUpTo(29)).isFalse();
-    assertThat(salvage.isOver()).isTrue();
+    assertThat(spool.isOver()).isTrue();
   }
 
   @Test
   void aStandInMustReachBackToTheBatch() {
-    salvage = salvage(true, joined(1, 0), joined(3, RECOVERY - 1));
+    spool = spool(true, joined(1, 0), joined(3, RECOVERY - 1));
     receiveFrom(3, 20);
     assertThat(takesUpTo(29)).isFalse();
-    assertThat(salvage.strangers()).containsExactly(3);
+    assertThat(spool.strangers()).containsExactly(3);
   }
 
   @Test
@@ -67,7 +67,7 @@ class SalvageTest {
 
   @Test
   void itBeginsOnlyOnceItKnowsThatNoSuchNodeIsAPeer() {
-    salvage = salvage(false, joined(1, 0));
+    spool = spool(false, joined(1, 0));
     assertThat(takesUpTo(9)).isFalse();
     writer.notice(new Notice.Ties(NodeRanges.NONE, NodeRanges.NONE, NodeRanges.NONE, false));
     assertThat(takesUpTo(19)).isTrue();
@@ -87,7 +87,7 @@ class SalvageTest {
   }
 
   private long skippedFrom(long watermark) {
-    return salvage.batchesToSkip(BatchHeader.read(writer.finish(watermark, 0, 1, false)));
+    return spool.batchesToSkip(BatchHeader.read(writer.finish(watermark, 0, 1, false)));
   }
 
   private void receiveFrom(int node, long clock) {
@@ -101,11 +101,11 @@ class SalvageTest {
 
   private boolean takesUpTo(long watermark) {
     byte[] batch = writer.finish(watermark, 0, 1, false);
-    return salvage.judge(BatchHeader.read(batch), batch, RECOVERY) == Salvage.Verdict.TAKEN;
+    return spool.judge(BatchHeader.read(batch), batch, RECOVERY) == RestoredSpool.Verdict.TAKEN;
   }
 
-  private static Salvage salvage(boolean resumes, NodeState... roster) {
-    return new Salvage(LINEAGE, List.of(roster), resumes, false);
+  private static RestoredSpool spool(boolean resumes, NodeState... roster) {
+    return new RestoredSpool(LINEAGE, List.of(roster), resumes, false);
   }
 
   private static NodeState joined(int id, long at) {

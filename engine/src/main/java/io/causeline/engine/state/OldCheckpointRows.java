@@ -10,8 +10,8 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Converts the rows in a checkpoint of releases 0.2.0 to 0.5.0, whose words were not packed. */
-public final class OldRows {
-  private OldRows() {}
+public final class OldCheckpointRows {
+  private OldCheckpointRows() {}
 
   /**
    * Returns them as {@link Rows#read} takes them.

@@ -9,7 +9,7 @@ import io.causeline.wire.BatchHeader;
  *
  * @param errorAtEnd how far off the clock turned out to be, at most
  */
-public record Hindsight(long from, long until, long errorAtEnd) {
+public record UnmeasuredSpan(long from, long until, long errorAtEnd) {
   /** A batch that begins this soon after the measurement may still state the error before it. */
   private static final long STATED_FOR_MICROS = 2_000_000;
 

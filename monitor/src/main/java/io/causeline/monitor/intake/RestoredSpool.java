@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * Decides how much of its spool a node hands in after a restore. The roster must list each node
  * that a batch names, if only by a stand-in, or that one's events would count as absent.
  */
-final class Salvage {
+final class RestoredSpool {
   /** What becomes of a batch. */
   enum Verdict {
     TAKEN,
@@ -44,7 +44,7 @@ final class Salvage {
   private boolean isOver;
 
   /** It {@code resumes} if the monitors have taken some of the batches already. */
-  Salvage(Lineage lineage, List<NodeState> roster, boolean resumes, boolean isOfRemains) {
+  RestoredSpool(Lineage lineage, List<NodeState> roster, boolean resumes, boolean isOfRemains) {
     knowsPeers = resumes;
     before = Slices.firstMicro(Slices.of(lineage.lostThrough()));
     this.lineage = lineage;
@@ -93,9 +93,9 @@ final class Salvage {
         IntStream.range(0, header.records())
             .mapToLong(reader::cause)
             .filter(cause -> cause != Stamp.UNKNOWN)
-            .mapToInt(Salvage::nodeIn);
+            .mapToInt(RestoredSpool::nodeIn);
     long since = Math.max(header.since(), lineage.earliestSalvaged());
-    return IntStream.concat(header.notices().stream().flatMapToInt(Salvage::nodesIn), senders)
+    return IntStream.concat(header.notices().stream().flatMapToInt(RestoredSpool::nodesIn), senders)
         .filter(node -> node > lineage.lastKeptNode())
         .filter(node -> joinedAt.getOrDefault(node, Long.MAX_VALUE) > since)
         .distinct()

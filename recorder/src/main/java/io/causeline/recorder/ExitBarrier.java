@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Stops threads in a JVM that is about to halt. With no agent it would have halted already, so the
  * agent's wait for its last records must not let the application do what nobody records.
  */
-public final class Standstill {
+public final class ExitBarrier {
   /** Far longer than an exit takes. It only frees a lock that the halt turns out to need. */
   private static final Duration LIMIT = Duration.ofSeconds(10);
 

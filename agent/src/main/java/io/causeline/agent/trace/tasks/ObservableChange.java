@@ -11,36 +11,36 @@ import org.jspecify.annotations.Nullable;
  * A change of the framework's state that others learn of with no message. They come after it, and
  * it is not their cause. Neither side sends anything, so a handler may still stash its message.
  */
-public final class Act {
-  public static final Act UNKNOWN = new Act(Completion.UNKNOWN, true);
+public final class ObservableChange {
+  public static final ObservableChange UNKNOWN = new ObservableChange(Completion.UNKNOWN, true);
 
   private volatile @Nullable Completion past;
 
   /** False until the handler that did it has sent or ended. Till then its past is unknown. */
   private volatile boolean settled;
 
-  private Act(@Nullable Completion past, boolean settled) {
+  private ObservableChange(@Nullable Completion past, boolean settled) {
     this.past = past;
     this.settled = settled;
   }
 
   /** The act whose send has this stamp. */
-  public static Act at(long record, long tick) {
-    return new Act(add(record, tick, null), true);
+  public static ObservableChange at(long record, long tick) {
+    return new ObservableChange(add(record, tick, null), true);
   }
 
   /** An act that has been done, by whom is unknown. */
-  public static Act unknownNow() {
-    return new Act(Completion.unknownNow(), true);
+  public static ObservableChange unknownNow() {
+    return new ObservableChange(Completion.unknownNow(), true);
   }
 
   /** What the running code is about to do. */
-  public static Act now() {
+  public static ObservableChange now() {
     Frame frame = Frames.current().top();
     if (frame.mode == Frame.Mode.LOST) {
       return unknownNow();
     }
-    Act act = new Act(Completion.UNKNOWN, false);
+    ObservableChange act = new ObservableChange(Completion.UNKNOWN, false);
     // The message in hand has led to it, even if that is then stashed.
     Completion message = add(frame.record, frame.tick, null);
     if (!frame.activation.postpone(
@@ -61,7 +61,7 @@ public final class Act {
   }
 
   /** Puts what the running code does from now on after these. */
-  public static void follow(List<Act> acts) {
+  public static void follow(List<ObservableChange> acts) {
     if (acts.isEmpty()) {
       return;
     }
@@ -85,10 +85,10 @@ public final class Act {
   }
 
   /** The same past, with one send for all acts that are settled. */
-  static List<Act> fold(List<Act> acts) {
-    List<Act> left = new ArrayList<>();
+  static List<ObservableChange> fold(List<ObservableChange> acts) {
+    List<ObservableChange> left = new ArrayList<>();
     Completion sends = null;
-    for (Act act : acts) {
+    for (ObservableChange act : acts) {
       if (act.settled) {
         sends = Completion.both(act.past, sends);
       } else {
@@ -96,7 +96,7 @@ public final class Act {
       }
     }
     if (sends != null) {
-      left.add(new Act(Folds.fold(sends, null), true));
+      left.add(new ObservableChange(Folds.fold(sends, null), true));
     }
     return left;
   }

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * It takes turns on a thread of its own, so a slow disk delays no recent slice. What it has no time
  * for, it does not store or does not answer, and askers take either for a loss.
  */
-public final class OldSlices {
+public final class ArchiveKeeper {
   /** The asker waits a little longer than this. */
   private static final long REFUSED_AFTER = Timing.ARCHIVE_AWAITED - Timing.RETRY;
 
@@ -97,7 +97,7 @@ public final class OldSlices {
    * @param wake is run, on any thread, when a turn is due
    * @param warn is told what went wrong with the disk
    */
-  public OldSlices(
+  public ArchiveKeeper(
       EngineConfig config,
       PieceIndex pieces,
       Supplier<ArchiveFiles> files,
