@@ -63,6 +63,9 @@ class Thread:
     called_at: int = 0  # The stack pointer where a hook has called out of its host.
     caller: str = ""
     lines: dict[tuple[str, int], tuple[str, str]] = field(default_factory=dict)
+    steps: list[tuple[tuple[str, str], Instruction, list[tuple[str, int]]]] = field(
+        default_factory=list
+    )
 
 
 def short(frame: str) -> str:
@@ -109,6 +112,7 @@ class Counts:
     def __init__(self) -> None:
         self.of: dict[str, Counter[tuple[str, str]]] = {column: Counter() for column in COLUMNS}
         self.wakings = 0
+        self.listing: list[str] = []
 
     def add(self, trace: Path) -> None:
         with open(trace, "rb") as file:
@@ -138,6 +142,8 @@ class Counts:
         at = sum(factor * (row[n] if n >= 0 else 1) for n, factor in instruction.address) % 2**64
         if instruction.address and abs(at - row[RSP]) > STACK_BYTES:
             touched.append(("data lines", at >> LINE_BITS))
+        if part[0] != REST:
+            thread.steps.append((part, instruction, [t for t in touched if t not in thread.lines]))
         for line in touched:
             # A line that the framework touches anyway costs the agent nothing.
             if part[0] == REST or line not in thread.lines:
@@ -167,6 +173,14 @@ class Counts:
     def sleep(self, thread: Thread) -> None:
         for (column, _), part in thread.lines.items():
             self.of[column][part] += 1
+        for part, instruction, lines in thread.steps:
+            marks = "".join(line[0][0] for line in lines if thread.lines[line] == part)
+            where = " < ".join(map(short, instruction.frames[:3]))
+            inlined = "inlined " if part[1] == INLINED else ""
+            self.listing.append(f"{marks:2}\t{inlined}{part[0]}\t{instruction.text}\t{where}")
+        if thread.steps:
+            self.listing.append("")
+        thread.steps.clear()
         thread.lines.clear()
 
     def describe(self, messages: int, by_method: bool) -> Iterator[str]:
@@ -246,12 +260,14 @@ class Stepped(rounds.Copies):
             begin_stepping(jvm.pid)
         for flow in range(FLOWS):
             self.jvms[0].say(1, flow, time.monotonic_ns(), 1, 0)
-            self.jvms[0].answer()
+            started, arrived = self.jvms[0].answer()
+            if arrived != started:
+                raise processes.RoundFailed("the machine is too busy to step through a flow")
         for header in self.traces.values():
             header[0] = 0
 
 
-def measure(setup: rounds.Setup, by_method: bool) -> list[str]:
+def measure(setup: rounds.Setup, by_method: bool, listing: Path | None) -> list[str]:
     with TemporaryDirectory(prefix="footprint-") as folder:
         with ExitStack() as stack:
             copy = Stepped(setup, Path(folder), stack)
@@ -267,4 +283,6 @@ def measure(setup: rounds.Setup, by_method: bool) -> list[str]:
         counts = Counts()
         for trace in copy.traces:
             counts.add(trace)
+    if listing:
+        listing.write_text("\n".join(counts.listing))
     return list(counts.describe(FLOWS * rounds.MESSAGES_A_FLOW, by_method))

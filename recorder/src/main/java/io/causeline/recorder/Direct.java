@@ -28,6 +28,7 @@ public final class Direct {
 
   private static final long TEXT_BYTES;
   private static final long BUFFER_ADDRESS;
+  private static final long BUFFER_BYTES;
   private static final long THREAD_ID;
   private static final boolean HAS_CLASS_WORDS;
 
@@ -39,6 +40,7 @@ public final class Direct {
     Unsafe unsafe = null;
     long textBytes = 0;
     long bufferAddress = 0;
+    long bufferBytes = 0;
     long threadId = 0;
     boolean classWords = false;
     boolean works;
@@ -46,6 +48,7 @@ public final class Direct {
       unsafe = Unsafe.getUnsafe();
       textBytes = unsafe.objectFieldOffset(String.class.getDeclaredField("value"));
       bufferAddress = unsafe.objectFieldOffset(Buffer.class.getDeclaredField("address"));
+      bufferBytes = unsafe.objectFieldOffset(ByteBuffer.class.getDeclaredField("hb"));
       threadId = unsafe.objectFieldOffset(Thread.class.getDeclaredField("tid"));
       // HotSpot's usual header has a mark of eight bytes, and then four that name the class.
       classWords =
@@ -63,6 +66,7 @@ public final class Direct {
     UNSAFE = unsafe;
     TEXT_BYTES = textBytes;
     BUFFER_ADDRESS = bufferAddress;
+    BUFFER_BYTES = bufferBytes;
     THREAD_ID = threadId;
     HAS_CLASS_WORDS = works && classWords;
   }
@@ -143,7 +147,15 @@ public final class Direct {
     return address + word * Long.BYTES;
   }
 
-  public static long addressOf(ByteBuffer direct) {
-    return UNSAFE.getLong(direct, BUFFER_ADDRESS);
+  /** Of the buffer's first byte. For one on the heap it is an offset in {@link #arrayOf}. */
+  @ForceInline
+  public static long addressOf(ByteBuffer buffer) {
+    return UNSAFE.getLong(buffer, BUFFER_ADDRESS);
+  }
+
+  /** Null for a direct buffer. */
+  @ForceInline
+  public static @Nullable Object arrayOf(ByteBuffer buffer) {
+    return UNSAFE.getReference(buffer, BUFFER_BYTES);
   }
 }

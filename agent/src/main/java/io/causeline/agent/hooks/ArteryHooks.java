@@ -1,5 +1,8 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.MessageClasses;
@@ -108,6 +111,18 @@ public final class ArteryHooks {
             signal.causelinePayload() == BuiltIn.DEATH_NOTICE ? BuiltIn.DEATH_NOTICE : null);
       }
       return Lane.arrive(envelope);
+    }
+  }
+
+  /** A stream starts in no actor's frame only if that actor is quiet, as Artery's are. */
+  @Hook(in = "stream.impl.io.TcpConnectionStage$TcpStreamLogic", method = "preStart")
+  public static final class OpenSocket {
+    @OnMethodExit
+    public static void exit(@This Object stage) {
+      TracedActor running = Lane.runningTraced();
+      if (running == null ? Frames.current().depth == 0 : running.quiet) {
+        ((Quiet) Reflect.call(stage, "stageActor", "ref")).causelineQuiet(true);
+      }
     }
   }
 

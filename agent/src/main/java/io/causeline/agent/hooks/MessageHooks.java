@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Parcel;
@@ -124,9 +125,19 @@ public final class MessageHooks {
     }
   }
 
-  /** Targets with no mailbox: a message adapter, a stream's stage, a selection of any size. */
+  /** A message adapter or a stream's stage, which has no mailbox. */
+  @Hook(in = "actor.FunctionRef", method = "$bang")
+  public static final class TellFunction extends Leaves {
+    @OnMethodEnter
+    public static @Nullable Frame enter(
+        @This Quiet target, @Argument(0) @Nullable Object message) {
+      return target.causelineQuiet() ? null : Tell.enter(target, message);
+    }
+  }
+
+  /** Nor has a selection of any size. */
   @Hook(
-      in = {"actor.FunctionRef", "actor.IgnoreActorRef", "actor.ActorSelection"},
+      in = {"actor.IgnoreActorRef", "actor.ActorSelection"},
       method = "$bang|tell",
       probed = Probed.CLASSIC)
   public static final class Tell extends Leaves {

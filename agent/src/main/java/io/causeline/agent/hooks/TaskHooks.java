@@ -1,5 +1,8 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.core.BareRuns;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
@@ -19,7 +22,6 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import java.util.concurrent.CountedCompleter;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +167,7 @@ public final class TaskHooks {
   public static final class Fork {
     @OnMethodEnter
     public static void enter(@This Object task) {
-      Tasks.fork(task);
+      Tasks.fork(null, task);
     }
   }
 
@@ -175,9 +177,9 @@ public final class TaskHooks {
       arity = 1)
   public static final class Submit {
     @OnMethodEnter
-    public static void enter(@Argument(0) @Nullable Object task) {
+    public static void enter(@This Object pool, @Argument(0) @Nullable Object task) {
       if (task != null) {
-        Tasks.fork(task);
+        Tasks.fork(pool, task);
       }
     }
   }
@@ -186,21 +188,65 @@ public final class TaskHooks {
   @Hook(in = FORK_POOL, method = "poolSubmit", arity = 2, optional = true)
   public static final class PoolSubmit {
     @OnMethodEnter
-    public static void enter(@Argument(1) @Nullable Object task) {
-      Submit.enter(task);
+    public static void enter(@This Object pool, @Argument(1) @Nullable Object task) {
+      Submit.enter(pool, task);
     }
   }
 
   @Hook(in = FORKED, method = "doExec", probed = Probed.CLASSIC)
   public static final class RunForked {
     @OnMethodEnter
+    @ForceInline
     public static @Nullable Object enter(@This Object task) {
-      return Tasks.beginForked((ForkJoinTask<?>) task);
+      return Tasks.beginForked(task);
     }
 
     @OnMethodExit(onThrow = true)
+    @ForceInline
     public static void exit(@Enter @Nullable Object begun) {
       Tasks.endForked(begun);
+    }
+  }
+
+  /** In these a pool's thread may run any task of that pool. */
+  @Hook(
+      in = FORKED,
+      method = {"awaitDone", "invoke", "quietlyInvoke", "helpQuiesce"})
+  public static final class HelpOwnPool {
+    @OnMethodEnter
+    public static boolean enter() {
+      boolean hinders = Frames.withLane().ofDispatcher;
+      if (hinders) {
+        BareRuns.hinder();
+      }
+      return hinders;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter boolean hinders) {
+      if (hinders) {
+        BareRuns.stopHindering();
+      }
+    }
+  }
+
+  /** And in these any thread may. */
+  @Hook(
+      in = FORK_POOL,
+      method = {"awaitQuiescence", "awaitTermination", "close?"})
+  public static final class HelpAnyPool {
+    @OnMethodEnter
+    public static boolean enter(@This Object pool) {
+      boolean hinders = Framework.owns(pool.getClass());
+      if (hinders) {
+        BareRuns.hinder();
+      }
+      return hinders;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter boolean hinders) {
+      HelpOwnPool.exit(hinders);
     }
   }
 

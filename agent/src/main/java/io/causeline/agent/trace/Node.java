@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.agent.trace.core.BareRuns;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.jit.DontInline;
@@ -52,6 +53,7 @@ public final class Node {
   @DontInline
   public static void hookFailed(Throwable failure) {
     try {
+      BareRuns.hinderForGood();
       String reason = "a hook failed with " + failure.getClass().getName();
       recorder.loss(LossCause.Kind.HOOK_FAILED, reason);
       // The hook that failed may be the one that notices an actor system.

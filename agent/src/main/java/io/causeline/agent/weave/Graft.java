@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.streams.StreamPart;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
@@ -88,6 +89,7 @@ enum Graft {
       "persistence.typed.state.internal.Persist"),
   FRAME_BUFFER(FrameBuffer.class, "remote.artery.EnvelopeBuffer"),
   ACTOR(ActorHolder.class, "actor.ActorCell"),
+  QUIET(Quiet.class, "actor.FunctionRef"),
   HOLDER(
       Holder.class,
       "java.util.concurrent.ForkJoinWorkerThread",
@@ -229,8 +231,9 @@ enum Graft {
       case HOLDER, SELDOM_CARRIER, GUAVA, EFFECT, KAFKA, CALL, ENVELOPE -> holder(type);
       case ACTOR -> {
         holder(type);
-        type.variable("causelineQuiet", boolean.class);
+        QUIET.addTo(type);
       }
+      case QUIET -> type.variable("causelineQuiet", boolean.class);
       case SITED -> type.variable("causelineSite", int.class);
       case CALLBACK -> {
         type.variable("causelineSetUp", SetUp.class);

@@ -23,7 +23,7 @@ import java.util.function.LongConsumer;
 final class Driven {
   private static final int FLOWS_MAX = 1 << 17;
   private static final int LONGS_A_PAGE = 512;
-  private static final long ARRIVAL_WAIT_NANOS = 40_000_000_000L;
+  private static final long ARRIVAL_WAIT_NANOS = 150_000_000_000L;
 
   private final AtomicInteger claimed = new AtomicInteger();
   private final AtomicInteger written = new AtomicInteger();

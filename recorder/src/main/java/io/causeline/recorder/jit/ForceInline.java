@@ -7,5 +7,5 @@ import java.lang.annotation.Target;
 
 /** Puts a method into its callers' compiled code, where the classes of its arguments are known. */
 @Retention(RetentionPolicy.RUNTIME)
-@Target(ElementType.METHOD)
+@Target({ElementType.METHOD, ElementType.CONSTRUCTOR})
 public @interface ForceInline {}

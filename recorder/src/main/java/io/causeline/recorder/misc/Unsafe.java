@@ -21,6 +21,11 @@ public final class Unsafe {
   private static final MethodHandle PUT = setter("putLong");
   private static final MethodHandle PUT_RELEASE = setter("putLongRelease");
   private static final MethodHandle PUT_VOLATILE = setter("putLongVolatile");
+  private static final MethodHandle LOOSE_INT = getter("getIntUnaligned", int.class);
+  private static final MethodHandle LOOSE_LONG = getter("getLongUnaligned", long.class);
+  private static final MethodHandle PUT_LOOSE_LONG = setter("putLongUnaligned");
+  private static final MethodHandle PUT_LOOSE_INT =
+      find("putIntUnaligned", void.class, Object.class, long.class, int.class);
   private static final MethodHandle SWAP =
       find("compareAndSetLong", boolean.class, Object.class, long.class, long.class, long.class);
 
@@ -97,6 +102,38 @@ public final class Unsafe {
   public void putLongVolatile(@Nullable Object base, long offset, long value) {
     try {
       PUT_VOLATILE.invokeExact(base, offset, value);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public int getIntUnaligned(@Nullable Object base, long offset) {
+    try {
+      return (int) LOOSE_INT.invokeExact(base, offset);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public long getLongUnaligned(@Nullable Object base, long offset) {
+    try {
+      return (long) LOOSE_LONG.invokeExact(base, offset);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public void putIntUnaligned(@Nullable Object base, long offset, int value) {
+    try {
+      PUT_LOOSE_INT.invokeExact(base, offset, value);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public void putLongUnaligned(@Nullable Object base, long offset, long value) {
+    try {
+      PUT_LOOSE_LONG.invokeExact(base, offset, value);
     } catch (Throwable e) {
       throw (Error) e;
     }

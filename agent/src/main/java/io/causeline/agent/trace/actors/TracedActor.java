@@ -82,8 +82,8 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   public long tick;
   private @Nullable Object payload;
 
-  /** Whether it only moves the framework's bytes; see {@link ActorHolder#causelineQuiet}. */
-  boolean quiet;
+  /** Whether it only moves the framework's bytes; see {@link Quiet}. */
+  public boolean quiet;
 
   /** Whether it is a relay for which nothing is noted as a message arrives. */
   public boolean onlyRelays;

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
@@ -40,6 +41,11 @@ public final class Frames extends PersistenceLane {
   private final long threadId = Direct.threadId();
   public final boolean ofWorker = Thread.currentThread() instanceof ForkJoinWorkerThread;
 
+  /** Whether the thread is one of a dispatcher's own pool, which has {@link BareRuns}. */
+  public final boolean ofDispatcher =
+      Thread.currentThread() instanceof ForkJoinWorkerThread worker
+          && Framework.owns(worker.getPool().getClass());
+
   /** How many of the thread's calls account for what leaves a queue; see {@link Discards}. */
   public int accounting;
 
@@ -49,6 +55,9 @@ public final class Frames extends PersistenceLane {
 
   /** 1 if the bare thread's frame may have a past, a turn or a set-up; otherwise 0. */
   private int bareUses;
+
+  /** Whether that frame hinders {@link BareRuns}. */
+  private boolean hinders;
 
   /** Takes a stamp that is read at once. */
   public OwnCarrier scratch = new OwnCarrier();
@@ -137,6 +146,9 @@ public final class Frames extends PersistenceLane {
 
   /** Lets go of the stack of the running thread, which is ending. */
   public static void unlist() {
+    if (Thread.currentThread() instanceof ForkJoinWorkerThread) {
+      withLane().stopHindering();
+    }
     if (listed() != null) {
       BY_THREAD[placeOf(Direct.threadId())] = null;
     }
@@ -181,9 +193,22 @@ public final class Frames extends PersistenceLane {
   }
 
   /** Says that a frame has gained something that {@link Frame#startAfresh} must take away. */
+  @DontInline // Its branches are first taken late, which would cost its callers their code.
   void noteUse(Frame frame) {
-    // It is 1 at depth 0. A branch would be first taken late, and cost its callers their code.
-    bareUses |= (frame.depth - 1) >>> 31;
+    if (frame.depth == 0) {
+      bareUses = 1;
+      if (ofDispatcher && !inTask && !hinders) {
+        hinders = true;
+        BareRuns.hinder();
+      }
+    }
+  }
+
+  private void stopHindering() {
+    if (hinders) {
+      hinders = false;
+      BareRuns.stopHindering();
+    }
   }
 
   /** A blank frame that is not yet on the stack. */
@@ -274,6 +299,7 @@ public final class Frames extends PersistenceLane {
     frames[0].startAfresh();
     bareUses = 0;
     hasDoubted = false;
+    stopHindering();
   }
 
   /** Tells the thread's executor that a frame is ending, which is not an actor's. */

@@ -1,10 +1,9 @@
 package io.causeline.agent.trace.remoting;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /**
  * The stamp as an entry in the metadata of an Artery frame, which a peer with no agent skips.
@@ -20,12 +19,11 @@ public final class StampEntry {
   /** What {@link #read} returns when the frame has no entry from this cluster's agents. */
   public static final int NO_NODE = 0;
 
-  // Artery's frame, version 0.
-  private static final int VERSION_AT = 0;
-  private static final int FLAGS_AT = 1;
+  // Artery's frame, version 0. Its first int has the version and the flags.
+  private static final int VERSION_MASK = 0xFF;
+  private static final int METADATA_FLAG = 1 << Byte.SIZE;
   private static final int FIRST_TAG_AT = 16;
   private static final int METADATA_AT = 28;
-  private static final int METADATA_FLAG = 1;
   private static final int COMPRESSED_TAG = 0xFF000000;
   private static final int KEY_SHIFT = 26;
 
@@ -41,74 +39,68 @@ public final class StampEntry {
   private StampEntry() {}
 
   /** Adds the entry to a frame that ends at the buffer's position, if it fits. */
-  @DontInline
-  public static void write(ByteBuffer frame, int clusterTag, int node, long record, long tick) {
-    boolean hasMetadata = hasMetadata(frame);
-    int metadataBytes = hasMetadata ? frame.getInt(METADATA_AT) : 0;
+  @ForceInline
+  public static void write(ByteBuffer buffer, int clusterTag, int node, long record, long tick) {
+    FrameBytes frame = new FrameBytes(buffer);
+    int first = frame.intAt(0);
+    boolean hasMetadata = (first & METADATA_FLAG) != 0;
+    int metadataBytes = hasMetadata ? frame.intAt(METADATA_AT) : 0;
     int entryAt = METADATA_AT + Integer.BYTES + metadataBytes;
     int restAt = hasMetadata ? entryAt : METADATA_AT;
     int shift = entryAt + Integer.BYTES + BODY_BYTES - restAt;
-    if (frame.get(VERSION_AT) != 0 || frame.remaining() < shift) {
+    if ((first & VERSION_MASK) != 0 || buffer.remaining() < shift) {
       return;
     }
-    int end = frame.position();
-    frame.put(restAt + shift, frame, restAt, end - restAt).position(end + shift);
-    frame.put(FLAGS_AT, (byte) (frame.get(FLAGS_AT) | METADATA_FLAG));
-    for (int at = FIRST_TAG_AT; at < METADATA_AT; at += Integer.BYTES) {
-      int offset = frame.getInt(at);
-      if ((offset & COMPRESSED_TAG) == 0) {
-        frame.putInt(at, offset + shift);
-      }
+    int end = buffer.position();
+    buffer.position(end + shift);
+    // The last word may begin before the rest, and its first bytes then land under the entry.
+    for (int at = end - Long.BYTES; at > restAt - Long.BYTES; at -= Long.BYTES) {
+      frame.putLong(at + shift, frame.longAt(at));
     }
-    frame
-        .putInt(METADATA_AT, metadataBytes + Integer.BYTES + BODY_BYTES)
-        .putInt(entryAt, HEAD)
-        .putInt(entryAt + 4, FORMAT << NODE_BITS | node)
-        .putInt(entryAt + 8, clusterTag)
-        .putLong(entryAt + 12, record)
-        .putLong(entryAt + 20, tick);
+    frame.putInt(0, first | METADATA_FLAG);
+    for (int at = FIRST_TAG_AT; at < METADATA_AT; at += Integer.BYTES) {
+      int offset = frame.intAt(at);
+      frame.putInt(at, (offset & COMPRESSED_TAG) == 0 ? offset + shift : offset);
+    }
+    frame.putInt(METADATA_AT, metadataBytes + Integer.BYTES + BODY_BYTES);
+    frame.putInt(entryAt, HEAD);
+    frame.putInt(entryAt + 4, FORMAT << NODE_BITS | node);
+    frame.putInt(entryAt + 8, clusterTag);
+    frame.putLong(entryAt + 12, record);
+    frame.putLong(entryAt + 20, tick);
   }
 
   /** Puts the frame's stamp, or else a blank one, on {@code out}. Returns the node that sent it. */
-  public static int read(ByteBuffer anyFrame, int clusterTag, Carrier out) {
-    ByteBuffer frame = littleEndian(anyFrame);
+  @ForceInline
+  public static int read(ByteBuffer buffer, int clusterTag, Carrier out) {
+    FrameBytes frame = new FrameBytes(buffer);
     int at = find(frame);
-    if (at == ABSENT || frame.getInt(at + 8) != clusterTag) {
+    if (at == ABSENT || frame.intAt(at + 8) != clusterTag) {
       out.causelineCarry(Stamp.NONE, 0, null);
       return NO_NODE;
     }
-    out.causelineCarry(frame.getLong(at + 12), frame.getLong(at + 20), null);
-    return frame.getInt(at + 4) & ((1 << NODE_BITS) - 1);
+    out.causelineCarry(frame.longAt(at + 12), frame.longAt(at + 20), null);
+    return frame.intAt(at + 4) & ((1 << NODE_BITS) - 1);
   }
 
   /** The tag of whichever cluster's agent has stamped the frame, or 0. */
-  static int tagOf(ByteBuffer anyFrame) {
-    ByteBuffer frame = littleEndian(anyFrame);
+  static int tagOf(ByteBuffer buffer) {
+    FrameBytes frame = new FrameBytes(buffer);
     int at = find(frame);
-    return at == ABSENT ? 0 : frame.getInt(at + 8);
+    return at == ABSENT ? 0 : frame.intAt(at + 8);
   }
 
-  /** Akka 2.6.8 copies a handshake for each lane, and forgets its order. */
-  private static ByteBuffer littleEndian(ByteBuffer frame) {
-    return frame.order() == ByteOrder.LITTLE_ENDIAN
-        ? frame
-        : frame.duplicate().order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  private static int find(ByteBuffer frame) {
+  @ForceInline
+  private static int find(FrameBytes frame) {
     int at = METADATA_AT + Integer.BYTES;
-    int end = hasMetadata(frame) ? at + frame.getInt(METADATA_AT) : at;
+    int end = (frame.intAt(0) & METADATA_FLAG) != 0 ? at + frame.intAt(METADATA_AT) : at;
     while (at < end) {
-      int head = frame.getInt(at);
-      if (head == HEAD && frame.getInt(at + 4) >>> NODE_BITS == FORMAT) {
+      int head = frame.intAt(at);
+      if (head == HEAD && frame.intAt(at + 4) >>> NODE_BITS == FORMAT) {
         return at;
       }
       at += Integer.BYTES + (head & ((1 << KEY_SHIFT) - 1));
     }
     return ABSENT;
-  }
-
-  private static boolean hasMetadata(ByteBuffer frame) {
-    return (frame.get(FLAGS_AT) & METADATA_FLAG) != 0;
   }
 }

@@ -35,9 +35,6 @@ public final class OneThread {
           "java.lang.reflect.",
           "jdk.internal.reflect.");
 
-  private static final ClassFacts<Boolean> MAILBOXES =
-      ClassFacts.from(type -> Framework.isA(type, "dispatch.Mailbox"));
-
   /** A pool with such a queue never grows past its core. */
   private final boolean hasEndlessQueue;
 
@@ -68,10 +65,10 @@ public final class OneThread {
     return FACTORIES.contains(type) || Framework.startsWithAny(type.getName(), BETWEEN);
   }
 
-  /** Null unless the pool has one thread at most. An actor's steps are no tasks. */
-  static @Nullable OneThread ofPool(ThreadPoolExecutor pool, Object task) {
+  /** Null unless the pool has one thread at most. */
+  static @Nullable OneThread ofPool(ThreadPoolExecutor pool) {
     boolean isLimited = pool.getMaximumPoolSize() == 1;
-    if ((!isLimited && pool.getCorePoolSize() != 1) || MAILBOXES.get(task.getClass())) {
+    if (!isLimited && pool.getCorePoolSize() != 1) {
       return null;
     }
     OneThread known = BY_EXECUTOR.get(pool);

@@ -127,7 +127,7 @@ public final class Outcomes {
     }
     Noted noted = future instanceof Noted own ? own : TABLE.isEmpty() ? null : TABLE.get(future);
     long maker = noted == null ? 0 : noted.causelineMaker();
-    return maker != 0 && maker != Tasks.BY_A_LIBRARY;
+    return maker > 0;
   }
 
   /** Null if the result of the future, which is complete, has no past. */

@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.core.BareRuns;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.actors.Authors;
@@ -11,7 +13,6 @@ import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.jit.DontInline;
 import java.util.List;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -49,11 +50,18 @@ public final class Tasks {
   /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
   static final long BY_A_LIBRARY = -1;
 
+  /** The same for a mailbox in a dispatcher's own pool. */
+  private static final long OF_A_DISPATCHER = -2;
+
+  /** What {@link #beginForked} gives for one of the {@link BareRuns}. */
+  private static final Object BARE_RUN = new Object();
+
   /** In place of a set-up, for a task that was forked by a giver with no past. */
   private static final Object BY_A_ROOT = new Object();
 
   private enum Origin {
     LIBRARY,
+    MAILBOX,
     APPLICATION,
     /** It is whose the task inside it is. */
     ADAPTER,
@@ -123,12 +131,22 @@ public final class Tasks {
 
   /** Begins a thread pool's next task, which lasts until {@link #endPooled}. */
   public static void beginPooled(Object pool, Object task) {
+    if (originOfTask(task) == Origin.MAILBOX) {
+      // An actor's steps are no tasks.
+      Frames.withLane().followsCallback = false;
+    } else {
+      beginPooledTask(pool, task);
+    }
+  }
+
+  @DontInline
+  private static void beginPooledTask(Object pool, Object task) {
     SetUp setUp = takeBack(pool, task);
     Frames.withLane().followsCallback =
         setUp == null
             && PoolEnds.isApplications(pool)
             && (task instanceof Callback || task instanceof AsynchronousCompletionTask);
-    OneThread executor = OneThread.ofPool((ThreadPoolExecutor) pool, task);
+    OneThread executor = OneThread.ofPool((ThreadPoolExecutor) pool);
     Frames.withLane().oneThread = executor;
     if (setUp != null) {
       Continuation.beginTask(setUp, task);
@@ -142,19 +160,21 @@ public final class Tasks {
     Frames.current().startAfresh();
   }
 
-  /** Notes that a task is given to a fork-join pool. */
-  public static void fork(Object task) {
+  /** Notes that a task is given to a fork-join pool, or with null to the thread's own. */
+  @ForceInline
+  public static void fork(@Nullable Object pool, Object task) {
     if (!isForkedByALibrary(task)) {
-      forkAnew(task);
+      forkAnew(pool, task);
     }
   }
 
+  @ForceInline
   private static boolean isForkedByALibrary(Object task) {
-    return task instanceof Noted noted && noted.causelineMaker() == BY_A_LIBRARY;
+    return task instanceof Noted noted && noted.causelineMaker() <= BY_A_LIBRARY;
   }
 
   @DontInline
-  private static void forkAnew(Object task) {
+  private static void forkAnew(@Nullable Object pool, Object task) {
     Origin origin = originOfTask(task);
     Object given = origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task;
     if (isApplications(given)) {
@@ -162,7 +182,9 @@ public final class Tasks {
       SetUp setUp = orUnknown(SetUp.unlessPastless(BuiltIn.TASK), given);
       Outcomes.noted(task).causelineNote(setUp == null ? BY_A_ROOT : setUp);
     } else if (task instanceof Noted noted) {
-      noted.causelineMadeBy(BY_A_LIBRARY);
+      boolean dispatched =
+          origin == Origin.MAILBOX && pool != null && Framework.owns(pool.getClass());
+      noted.causelineMadeBy(dispatched ? OF_A_DISPATCHER : BY_A_LIBRARY);
     }
   }
 
@@ -170,8 +192,17 @@ public final class Tasks {
    * Begins a fork-join task. One that was never forked, as after {@code invoke}, is part of
    * whatever its thread is doing. Any other is not, even if a thread that waits runs it.
    */
+  @ForceInline
+  public static @Nullable Object beginForked(Object task) {
+    return task instanceof Noted noted
+            && noted.causelineMaker() == OF_A_DISPATCHER
+            && BareRuns.arePossible()
+        ? BARE_RUN
+        : beginInFrames(task);
+  }
+
   @DontInline
-  public static @Nullable Object beginForked(ForkJoinTask<?> task) {
+  private static @Nullable Object beginInFrames(Object task) {
     Frames stack = Frames.listed();
     return stack != null
             && stack.ofWorker
@@ -198,9 +229,19 @@ public final class Tasks {
     return given || isForkedByALibrary(task) ? Frame.beginRoot(thread.getName()) : null;
   }
 
-  /** Takes what {@link #beginForked} gave: the task's frame, or the stack of a bare thread. */
-  @DontInline
+  /** Takes what {@link #beginForked} gave. */
+  @ForceInline
   public static void endForked(@Nullable Object begun) {
+    if (begun == BARE_RUN) {
+      BareRuns.end();
+    } else {
+      endInFrames(begun);
+    }
+  }
+
+  /** Takes the task's frame, or the stack of a bare thread. */
+  @DontInline
+  private static void endInFrames(@Nullable Object begun) {
     if (begun instanceof Frames stack) {
       stack.startAfresh();
     } else {
@@ -290,7 +331,7 @@ public final class Tasks {
     if (type != Thread.class
         && !isProxy(type)
         && Framework.startsWithAny(type.getName(), LIBRARIES)) {
-      return Origin.LIBRARY;
+      return Framework.isA(type, "dispatch.Mailbox") ? Origin.MAILBOX : Origin.LIBRARY;
     } else if (Adapter.class.isAssignableFrom(type)) {
       return Origin.ADAPTER;
     }
