@@ -153,7 +153,7 @@ class Counts:
         if stack >= thread.called_at:
             thread.called_at = 0
             # A hook that is itself interpreted is a rare one, as at a thread's end.
-            if "Hooks$" not in instruction.hook and "Leaves" not in instruction.hook:
+            if not any(part in instruction.hook for part in ("Hooks$", "Leaves", "CallSites")):
                 thread.since_hook += 1
                 return REST, ""
             if instruction.hook != thread.hook or thread.since_hook > CALL_ENDS_AFTER:

@@ -71,6 +71,7 @@ final class App implements AutoCloseable {
     command.addAll(List.of("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     command.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=off");
     command.add(lane(Integer.getInteger("lane-percent", 100)));
+    command.add("-Dcauseline.test.generate-at-once=" + System.getProperty("generate", "true"));
     command.add("-Dskip=" + System.getProperty("skip", ""));
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classPath, "testapp." + main));

@@ -1,5 +1,8 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.Stable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
@@ -51,7 +54,7 @@ public final class RecordWriter {
   public final Losses losses = new Losses();
   public final ExitBarrier exit = new ExitBarrier();
   private final Memory untilShared = Memory.onHeap(Segment.LOSSES);
-  final Ties ties = new Ties(untilShared);
+  @Stable final Ties ties = new Ties(untilShared);
   final FoundNames foundNames = new FoundNames(untilShared);
 
   /** These are set before anything is recorded, and only for a real application. */
@@ -76,6 +79,15 @@ public final class RecordWriter {
   private volatile long recordsSince = Long.MAX_VALUE;
 
   volatile Runnable afterRegistering = () -> {};
+
+  final Queue<EventWriter.Shared> toGenerate = new ConcurrentLinkedQueue<>();
+
+  /** Gives each writer that has been used often a class of its own. Not for an actor's thread. */
+  public void generateWriters() {
+    for (EventWriter.Shared often; (often = toGenerate.poll()) != null; ) {
+      often.replaceByGenerated();
+    }
+  }
 
   @Nullable Registration registration() {
     return registration;
@@ -539,10 +551,14 @@ public final class RecordWriter {
   }
 
   /** Reads the clock only for a stamp that is well beyond what the sender last saw. */
-  @DontInline
+  @ForceInline
   private static boolean isFarAhead(Registration node, long sentAt) {
-    return sentAt > node.clock().notEarlierThan() + AHEAD_MAX_MICROS
-        && sentAt > node.clock().now() + AHEAD_MAX_MICROS;
+    return sentAt > node.clock().notEarlierThan() + AHEAD_MAX_MICROS && isFarAheadNow(node, sentAt);
+  }
+
+  @DontInline
+  private static boolean isFarAheadNow(Registration node, long sentAt) {
+    return sentAt > node.clock().now() + AHEAD_MAX_MICROS;
   }
 
   @DontInline

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.actors.Quiet;
@@ -43,7 +44,7 @@ public final class ArteryHooks {
   @Hook(in = ASSOCIATION, method = "send")
   public static final class RemoteSend extends LeavesTransport {
     @OnMethodEnter
-    public static Frame enter(@Argument(0) Object message) {
+    public static Object enter(@Argument(0) Object message) {
       return Lane.sendAway(message);
     }
   }
@@ -99,10 +100,10 @@ public final class ArteryHooks {
   }
 
   @Hook(in = "remote.artery.MessageDispatcher", method = "dispatch")
-  public static final class Dispatch extends LeavesTransport {
+  public static final class Dispatch {
     @OnMethodEnter
     @DontInline
-    public static Frame enter(@Argument(0) Parcel envelope) {
+    public static Object enter(@Argument(0) Parcel envelope) {
       if (MessageClasses.isCarrier(envelope.causelineMessage())) {
         Carrier signal = (Carrier) envelope.causelineMessage();
         signal.causelineCarry(
@@ -111,6 +112,11 @@ public final class ArteryHooks {
             signal.causelinePayload() == BuiltIn.DEATH_NOTICE ? BuiltIn.DEATH_NOTICE : null);
       }
       return Lane.arrive(envelope);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Object entered) {
+      Lane.leaveArrival(entered);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class LeavesTransport {
   @OnMethodExit(onThrow = true)
-  public static void exit(@Enter @Nullable Frame frame) {
-    Lane.leaveTransport(frame);
+  public static void exit(@Enter @Nullable Object entered) {
+    Lane.leaveTransport(entered);
   }
 }

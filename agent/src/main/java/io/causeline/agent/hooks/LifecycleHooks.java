@@ -126,10 +126,7 @@ public final class LifecycleHooks {
   public static final class BehaviorMade {
     @OnMethodExit
     public static void exit(@This Object behavior) {
-      TracedActor traced = Lane.runningTraced();
-      if (traced != null) {
-        traced.refine(behavior.getClass());
-      }
+      Routing.made(behavior);
     }
   }
 
@@ -141,10 +138,7 @@ public final class LifecycleHooks {
   public static final class Intercepted {
     @OnMethodExit
     public static void exit(@Argument(0) Object interceptor) {
-      TracedActor traced = Lane.runningTraced();
-      if (traced != null) {
-        Routing.intercept(traced, interceptor);
-      }
+      Routing.intercept(interceptor);
     }
   }
 
@@ -369,7 +363,7 @@ public final class LifecycleHooks {
   @Hook(in = "cluster.sharding.Shard", method = "getOrCreateEntity")
   public static final class FindEntity extends LeavesTransport {
     @OnMethodEnter
-    public static Frame enter() {
+    public static Object enter() {
       return Lane.originateInActor();
     }
   }

@@ -63,17 +63,17 @@ public final class MessageHooks {
   @Hook(in = "actor.ActorCell", method = "invoke", probed = Probed.CLASSIC)
   public static final class Receive {
     @OnMethodEnter
-    public static @Nullable Frame enter(@This ActorHolder actorCell, @Argument(0) Parcel envelope) {
+    public static @Nullable Object enter(@This ActorHolder actorCell, @Argument(0) Parcel envelope) {
       return actorCell.causelineQuiet() ? null : Lane.receive(actorCell, envelope);
     }
 
     @OnMethodExit(onThrow = true)
-    public static void exit(@Enter @Nullable Frame frame, @Thrown @Nullable Throwable thrown) {
-      if (frame != null) {
+    public static void exit(@Enter @Nullable Object entered, @Thrown @Nullable Throwable thrown) {
+      if (entered != null) {
         try {
           LeavesActor.noteFailure(thrown);
         } finally {
-          Lane.leaveActor(frame);
+          Lane.leaveActor(entered);
         }
       }
     }
@@ -92,7 +92,7 @@ public final class MessageHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) @Nullable Object message) {
       if (message != null) {
-        Lane.deliver(message);
+        Lane.deliver(message, false);
       }
     }
   }
@@ -102,7 +102,7 @@ public final class MessageHooks {
     @OnMethodEnter
     public static void enter(@Argument(2) @Nullable Object message) {
       if (message != null) {
-        Lane.interpret(message);
+        Lane.deliver(message, true);
       }
     }
   }
@@ -157,7 +157,7 @@ public final class MessageHooks {
   @Hook(in = "event.EventStream", method = "publish", arity = 1, probed = Probed.CLASSIC)
   public static final class Publish extends LeavesTransport {
     @OnMethodEnter
-    public static @Nullable Frame enter(@Argument(0) @Nullable Object event) {
+    public static @Nullable Object enter(@Argument(0) @Nullable Object event) {
       if (event == null) {
         return null;
       }

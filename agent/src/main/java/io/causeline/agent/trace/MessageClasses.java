@@ -116,15 +116,20 @@ public final class MessageClasses {
 
   private MessageClasses() {}
 
+  @DontInline // One copy of this serves all the hooks that a thread runs after it wakes.
+  private static int factsAbout(Object message) {
+    return FACTS.of(message);
+  }
+
   @ForceInline
   public static Kind kindOf(Object message) {
-    return KINDS[FACTS.of(message) & KIND_MASK];
+    return KINDS[factsAbout(message) & KIND_MASK];
   }
 
   /** Whether the object's class is not the framework's. */
   @ForceInline
   public static boolean isApplications(Object message) {
-    return isApplications(FACTS.of(message));
+    return isApplications(factsAbout(message));
   }
 
   @ForceInline
@@ -134,13 +139,13 @@ public final class MessageClasses {
 
   @ForceInline
   private static boolean has(Object message, int flags) {
-    return (FACTS.of(message) & flags) != 0;
+    return (factsAbout(message) & flags) != 0;
   }
 
   /** The message if it is the application's, or else that of a plain wrapper; otherwise null. */
   @DontInline
   public static @Nullable Object applicationsIn(Object message) {
-    int facts = FACTS.of(message);
+    int facts = factsAbout(message);
     if ((facts & PLAIN_WRAPPER) == 0) {
       return isApplications(facts) ? message : null;
     }
@@ -157,7 +162,7 @@ public final class MessageClasses {
   /** What a plain wrapper holds, or else the message itself. */
   @ForceInline
   public static Object outOfPlainWrapper(Object message) {
-    int facts = FACTS.of(message);
+    int facts = factsAbout(message);
     Object content = (facts & PLAIN_WRAPPER) != 0 ? contentOf(message, facts) : null;
     return content == null ? message : content;
   }
@@ -169,7 +174,7 @@ public final class MessageClasses {
 
   /** The message that the application sent. A failed {@code StatusReply} stands for itself. */
   public static Object unwrap(Object message) {
-    int facts = FACTS.of(message);
+    int facts = factsAbout(message);
     return (facts & WRAPS) != 0 ? unwrap(message, facts) : message;
   }
 
@@ -197,7 +202,7 @@ public final class MessageClasses {
 
   /** What is directly inside a wrapper or a notice of non-delivery. */
   public static @Nullable Object contentOf(Object message) {
-    int facts = FACTS.of(message);
+    int facts = factsAbout(message);
     return (facts & HOLDS) == 0 ? null : contentOf(message, facts);
   }
 

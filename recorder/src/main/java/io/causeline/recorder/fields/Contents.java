@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.Privileged;
 import java.util.UUID;
@@ -27,7 +28,8 @@ final class Contents {
     return value;
   }
 
-  private static boolean isPlain(Object value) {
+  @ForceInline
+  static boolean isPlain(@Nullable Object value) {
     return value instanceof String || value instanceof Long || value instanceof UUID;
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.Direct;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.fields.ElementSources.Listing;
 import io.causeline.recorder.jit.DontInline;
@@ -20,8 +22,8 @@ public final class FieldPath {
   private final String[] parts;
   private final PathPart first;
 
-  /** Null unless the whole path is one stored whole number. */
-  private final @Nullable StoredField number;
+  /** Null while the path is not known to be one or two stored fields. */
+  @Stable private @Nullable Stored stored;
 
   /** The later parts are looked up in the class that each value turns out to have. */
   private final ClassTable<PathPart>[] later;
@@ -32,6 +34,33 @@ public final class FieldPath {
   private final @Nullable ElementPath elements;
 
   private final AllowedMethods methods;
+
+  /**
+   * A path that needs no look-up.
+   *
+   * @param outer null if the path has only one part
+   * @param innerWord the {@linkplain Direct#classWord word} of the outer field's declared class
+   */
+  private record Stored(
+      @Nullable StoredField outer, int innerWord, StoredField last, boolean isWhole) {
+    /** Returns false, and has put nothing, if the value needs more than reading. */
+    @ForceInline
+    boolean read(Object message, Payload into) {
+      Object owner = outer == null ? message : outer.referenceIn(message);
+      if (owner == null || (outer != null && Direct.classWord(owner) != innerWord)) {
+        return false;
+      } else if (isWhole) {
+        into.putWhole(last.wholeIn(owner));
+        return true;
+      }
+      Object value = last.referenceIn(owner);
+      if (!Contents.isPlain(value)) {
+        return false;
+      }
+      into.put(value);
+      return true;
+    }
+  }
 
   FieldPath(Class<?> messageClass, String path, AllowedMethods methods) {
     this(path, methods, part -> PathParts.find(messageClass, part, methods));
@@ -60,7 +89,8 @@ public final class FieldPath {
     parts = head.split("\\.");
     elements = each < 0 ? null : new ElementPath(path.substring(end), methods);
     first = findFirst.apply(parts[0]);
-    number = parts.length == 1 && each < 0 ? first.asWholeNumber() : null;
+    StoredField only = parts.length == 1 && each < 0 ? first.asStored() : null;
+    stored = only == null ? null : new Stored(null, 0, only, only.isWhole());
     later = (ClassTable<PathPart>[]) new ClassTable<?>[parts.length];
     for (int part = 1; part < parts.length; part++) {
       later[part] = new ClassTable<>();
@@ -78,9 +108,8 @@ public final class FieldPath {
   /** Puts the field's value. It needs {@code listed} only if it {@link #readsElements}. */
   @ForceInline
   void read(Object message, Payload into, @Nullable Listings listed) {
-    if (number != null) {
-      into.putWhole(number.wholeIn(message));
-    } else {
+    Stored known = stored;
+    if (known == null || !known.read(message, into)) {
       readAny(message, into, listed);
     }
   }
@@ -146,6 +175,9 @@ public final class FieldPath {
         return Values.UNREADABLE;
       }
       member = member(part, owner.getClass());
+      if (stored == null && parts.length == 2 && elements == null) {
+        learn(owner, member);
+      }
       if (member == PathPart.ABSENT) {
         Object wrapper = owner;
         owner = holder(part, owner);
@@ -163,6 +195,15 @@ public final class FieldPath {
     return into != null && member.putPrimitive(owner, into)
         ? into
         : contents.plain(member.object(owner));
+  }
+
+  /** The outer field keeps its declared class loaded, so no other can get that one's word. */
+  private void learn(Object inner, PathPart second) {
+    StoredField outer = first.asStored();
+    StoredField last = second.asStored();
+    if (outer != null && last != null && outer.isDeclaredAs(inner.getClass())) {
+      stored = new Stored(outer, Direct.classWordToKeep(inner), last, last.isWhole());
+    }
   }
 
   /** A part that a wrapper lacks is its content's. Null if the wrapper is empty. */

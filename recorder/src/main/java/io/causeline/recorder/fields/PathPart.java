@@ -29,7 +29,7 @@ abstract class PathPart {
     return false;
   }
 
-  @Nullable StoredField asWholeNumber() {
+  @Nullable StoredField asStored() {
     return null;
   }
 
@@ -90,8 +90,8 @@ abstract class PathPart {
     }
 
     @Override
-    @Nullable StoredField asWholeNumber() {
-      return field.isWhole() ? field : null;
+    StoredField asStored() {
+      return field;
     }
 
     @Override

@@ -1,9 +1,10 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.JournalState;
 import io.causeline.recorder.Marked;
-import io.causeline.recorder.ShortStep;
+import io.causeline.recorder.EventWriter;
 import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
@@ -21,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  * reading by number, and carries its {@link Definition} until one that does so is in the ring.
  */
 public final class Reading {
-  public final RoleReader role;
+  @Stable public final RoleReader role;
 
   /** Whether a field is the result of one of the application's methods. */
   public final boolean callsMethod;
 
-  /** Set by a {@link ShortStep}, on any thread. */
-  public boolean takesShortPath;
+  /** Null until its first use. Any thread may set it. */
+  public volatile @Nullable EventWriter writer;
 
   /**
    * The class of its messages, and that class's word, once a {@link RoleReader} finds it by that.
@@ -36,17 +37,18 @@ public final class Reading {
 
   int classWord;
 
-  private final boolean readsElements;
   private final boolean watched;
   private final @Nullable Shape shape;
-  private final FieldPath[] fields;
+  @Stable private final FieldPath[] fields;
   private final boolean[] hashed;
-  private final long headerBits;
-  private final boolean hasIdentity;
-  private final boolean hasAncestry;
+  @Stable private final long headerBits;
+  @Stable private final Layout layout;
   private volatile long @Nullable [] definition;
-  private volatile boolean knownToSender;
+  @Stable private volatile boolean knownToSender;
   private @Nullable SourceLines sources;
+
+  /** In a record, since the compiler takes no stable field for a constant while it is false. */
+  private record Layout(boolean hasIdentity, boolean hasAncestry, boolean readsElements) {}
 
   /**
    * Describes a reading.
@@ -73,12 +75,10 @@ public final class Reading {
       lists |= field.readsElements();
     }
     callsMethod = calls;
-    readsElements = lists;
     headerBits =
         (long) role.appliedPlan.nextReading() << Ring.READING_SHIFT
             | (role.appliedPlan.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
-    hasIdentity = role.role.nature() == Role.Nature.PERSISTENT;
-    hasAncestry = role.role.hasAncestry();
+    layout = new Layout(role.role.nature() == Role.Nature.PERSISTENT, role.role.hasAncestry(), lists);
   }
 
   public static Reading withoutFields(RoleReader role, boolean watched, @Nullable Shape shape) {
@@ -133,11 +133,12 @@ public final class Reading {
 
   /** Whether its records carry a persistent actor's identity. */
   boolean hasIdentity() {
-    return hasIdentity;
+    return layout.hasIdentity;
   }
 
   /** Packs the part of a record whose length varies. A rule's method may take any time over it. */
   public void pack(ActorState actor, @Nullable Object message, Payload into) {
+    packDefinition(into);
     packActor(actor, into);
     packJournalState(message, into);
     if (message instanceof Snapshot early && early.reading == this) {
@@ -161,28 +162,51 @@ public final class Reading {
     }
   }
 
-  /** Packs all that comes before the fields. */
+  /** Begins a record's words. */
   @ForceInline
-  public void packActor(ActorState actor, Payload into) {
+  public void packDefinition(Payload into) {
     into.at = into.holding == 0 ? 0 : 1;
     into.defines = !knownToSender;
     if (into.defines) {
       into.putWords(definition());
     }
-    if (hasIdentity) {
+  }
+
+  /** Packs what comes next, which is the same for all readings of a role. */
+  @ForceInline
+  public void packActor(ActorState actor, Payload into) {
+    if (layout.hasIdentity) {
       into.putWord(actor.identityUnder(role.appliedPlan.idSecret));
     }
-    if (hasAncestry) {
+    if (layout.hasAncestry) {
       actor.putAncestry(into);
     }
     actor.putId(into);
   }
 
-  @DontInline
+  /** The first two are read outside the loop, so that a generated writer has them as constants. */
+  @ForceInline
   public void packFields(Object message, Payload into) {
-    Listings listed = readsElements ? new Listings() : null;
-    for (FieldPath field : fields) {
-      field.read(message, into, listed);
+    if (layout.readsElements) {
+      packFieldsFrom(0, message, into);
+      return;
+    }
+    if (fields.length > 0) {
+      fields[0].read(message, into, null);
+    }
+    if (fields.length > 1) {
+      fields[1].read(message, into, null);
+    }
+    if (fields.length > 2) {
+      packFieldsFrom(2, message, into);
+    }
+  }
+
+  @DontInline
+  private void packFieldsFrom(int first, Object message, Payload into) {
+    Listings listed = layout.readsElements ? new Listings() : null;
+    for (int at = first; at < fields.length; at++) {
+      fields[at].read(message, into, listed);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.wire.RecordKind;
+import io.causeline.recorder.EventWriter;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.ClassTable;
@@ -27,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class RoleReader implements LastingClasses.Holder {
   private static final int PLACES = 256;
 
+  // How far each of a class's events lies from that class's place.
+  private static final int SENT = 0;
+  private static final int RECEIVED = 1;
+  private static final int OTHER = 2;
+
   public final AppliedPlan appliedPlan;
   public final Role role;
   public final IdForm idForm;
@@ -51,10 +58,11 @@ public final class RoleReader implements LastingClasses.Holder {
   private final ClassTable<Boolean> namedReceives = new ClassTable<>();
   private final Map<String, Reading> behind = new ConcurrentHashMap<>();
 
-  /**
-   * Some of the sends, at even places, and of the receives, by {@linkplain #placeOf class word}.
-   */
+  /** Some of the sends, receives and writes, by {@linkplain #placeOf class word}. */
   private final @Nullable Reading[] byWord = new Reading[PLACES];
+
+  /** The same for the writers. */
+  private final @Nullable EventWriter[] writers = new EventWriter[PLACES];
 
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
   private final Reading[] sentBuiltIns;
@@ -100,52 +108,72 @@ public final class RoleReader implements LastingClasses.Holder {
   @Override
   public void releaseClasses() {
     Arrays.fill(byWord, null);
+    Arrays.fill(writers, null);
   }
 
   @ForceInline
   public Reading send(Object message) {
     Reading known =
-        message instanceof BuiltIn builtIn ? sentBuiltIns[builtIn.ordinal()] : knownSend(message);
-    return known != null ? known : lookUpAndPlace(sends, EventKind.SEND, message);
+        message instanceof BuiltIn builtIn ? sentBuiltIns[builtIn.ordinal()] : known(message, SENT);
+    return known != null ? known : lookUpAndPlace(sends, EventKind.SEND, message, SENT);
   }
 
   @ForceInline
   public Reading receive(Object message) {
     Reading known =
-        message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : knownReceive(message);
-    return known != null ? known : lookUpAndPlace(receives, EventKind.RECEIVE, message);
+        message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : known(message, RECEIVED);
+    return known != null ? known : lookUpAndPlace(receives, EventKind.RECEIVE, message, RECEIVED);
   }
 
-  /** Null for a built-in message, and for a class that is not found at once. */
+  /** Null for a class that is not found at once. */
   @ForceInline
-  public @Nullable Reading knownSend(Object message) {
-    return known(message, true);
-  }
-
-  @ForceInline
-  public @Nullable Reading knownReceive(Object message) {
-    return known(message, false);
-  }
-
-  @ForceInline
-  private @Nullable Reading known(Object message, boolean sent) {
+  public @Nullable EventWriter knownWriter(Object message, RecordKind kind) {
     int word = Direct.classWord(message);
-    Reading reading = byWord[placeOf(word, sent)];
+    EventWriter writer = writers[placeOf(word, distanceOf(kind))];
+    return writer != null && writer.classWord == word ? writer : null;
+  }
+
+  /** Lets {@link #knownWriter} find it, unless another has its place. */
+  public void place(EventWriter writer, Object message, RecordKind kind) {
+    int at = placeOf(writer.classWord, distanceOf(kind));
+    if (writers[at] == null && LastingClasses.mayBeHeld(message.getClass(), this)) {
+      writers[at] = writer;
+    }
+  }
+
+  public void forget(EventWriter writer) {
+    for (int at = 0; at < PLACES; at++) {
+      if (writers[at] == writer) {
+        writers[at] = null;
+      }
+    }
+  }
+
+  @ForceInline
+  private static int distanceOf(RecordKind kind) {
+    return kind == RecordKind.SEND ? SENT : kind == RecordKind.STEP ? RECEIVED : OTHER;
+  }
+
+  @ForceInline
+  private @Nullable Reading known(Object message, int distance) {
+    int word = Direct.classWord(message);
+    Reading reading = byWord[placeOf(word, distance)];
     return reading != null && reading.classWord == word ? reading : null;
   }
 
   @ForceInline
-  private static int placeOf(int word, boolean sent) {
-    return (ClassBits.spread(word) & (PLACES - 2)) + (sent ? 0 : 1);
+  private static int placeOf(int word, int distance) {
+    return (ClassBits.spread(word) + distance) & (PLACES - 1);
   }
 
   @DontInline
-  private Reading lookUpAndPlace(ClassTable<Reading> table, EventKind event, Object message) {
+  private Reading lookUpAndPlace(
+      ClassTable<Reading> table, EventKind event, Object message, int distance) {
     Reading reading = lookUp(table, event, message);
     int word = Direct.classWordToKeep(message);
-    int at = placeOf(word, event == EventKind.SEND);
+    int at = placeOf(word, distance);
     if (byWord[at] == null
-        && !(message instanceof Marked || message instanceof Collected)
+        && !(message instanceof Marked || message instanceof Collected || message instanceof BuiltIn)
         && LastingClasses.mayBeHeld(message.getClass(), this)) {
       reading.type = message.getClass();
       reading.classWord = word;
@@ -167,7 +195,11 @@ public final class RoleReader implements LastingClasses.Holder {
 
   /** For {@link EventKind#PERSIST} and {@link EventKind#UNHANDLED}. */
   public Reading note(EventKind event, Object message) {
-    return lookUp(event == EventKind.PERSIST ? persisted : unhandled, event, message);
+    if (event != EventKind.PERSIST) {
+      return lookUp(unhandled, event, message);
+    }
+    Reading known = known(message, OTHER);
+    return known != null ? known : lookUpAndPlace(persisted, event, message, OTHER);
   }
 
   /** Threads that race here may each make one. */

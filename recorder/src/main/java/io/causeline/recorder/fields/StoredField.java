@@ -18,7 +18,7 @@ public final class StoredField {
   @Stable private final boolean isInt;
 
   /** The declaring class's {@linkplain Direct#classWord word}, once an object has shown it. */
-  private int word;
+  @Stable private int word;
 
   public StoredField(Field field) {
     this.field = field;
@@ -47,7 +47,17 @@ public final class StoredField {
   /** The value, boxed if need be. */
   @ForceInline
   public @Nullable Object in(Object owner) {
-    return isReference ? Direct.UNSAFE.getReference(checked(owner), offset) : boxedIn(owner);
+    return isReference ? referenceIn(owner) : boxedIn(owner);
+  }
+
+  /** Call it only if the field has a {@link #referenceOffset}. */
+  @ForceInline
+  @Nullable Object referenceIn(Object owner) {
+    return Direct.UNSAFE.getReference(checked(owner), offset);
+  }
+
+  boolean isDeclaredAs(Class<?> type) {
+    return field.getType() == type;
   }
 
   /** Call it only if the field {@link #isWhole}. */

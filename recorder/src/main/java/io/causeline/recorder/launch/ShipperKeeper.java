@@ -189,6 +189,11 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     return null;
   }
 
+  private void eachSecond() {
+    recordWriter.loadedClasses.tick();
+    recordWriter.generateWriters();
+  }
+
   /** Does what a process says until its output ends. Returns whether it got as far as a monitor. */
   private boolean serve(Process started, Application follower, ClassPath classes) {
     boolean worked = false;
@@ -204,7 +209,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
               config.deploy())
           .write(started.getOutputStream());
       LoadedClasses loaded = recordWriter.loadedClasses;
-      Sender.daemon(() -> sightings.feed(started, closed, loaded::tick), "causeline-catalog")
+      Sender.daemon(() -> sightings.feed(started, closed, this::eachSecond), "causeline-catalog")
           .start();
       classes.list();
       for (String line; (line = output.readLine()) != null; ) {

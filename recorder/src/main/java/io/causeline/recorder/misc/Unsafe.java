@@ -26,6 +26,8 @@ public final class Unsafe {
   private static final MethodHandle PUT_LOOSE_LONG = setter("putLongUnaligned");
   private static final MethodHandle PUT_LOOSE_INT =
       find("putIntUnaligned", void.class, Object.class, long.class, int.class);
+  private static final MethodHandle COPY =
+      find("copyMemory", void.class, Object.class, long.class, Object.class, long.class, long.class);
   private static final MethodHandle SWAP =
       find("compareAndSetLong", boolean.class, Object.class, long.class, long.class, long.class);
 
@@ -134,6 +136,15 @@ public final class Unsafe {
   public void putLongUnaligned(@Nullable Object base, long offset, long value) {
     try {
       PUT_LOOSE_LONG.invokeExact(base, offset, value);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public void copyMemory(
+      @Nullable Object fromBase, long from, @Nullable Object toBase, long to, long bytes) {
+    try {
+      COPY.invokeExact(fromBase, from, toBase, to, bytes);
     } catch (Throwable e) {
       throw (Error) e;
     }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Direct;
@@ -72,14 +73,14 @@ public final class Ring {
   private static final int CURSOR_BITS = 24;
   private static final int CURSOR_MASK = (1 << CURSOR_BITS) - 1;
 
-  public final UnfilledSlots unfilled = new UnfilledSlots();
+  @Stable public final UnfilledSlots unfilled = new UnfilledSlots();
 
-  private final Memory memory;
-  private final long address;
-  private final int capacity;
-  private final int overflowWords;
-  private final int generation;
-  private final long firstSlot;
+  @Stable private final Memory memory;
+  @Stable private final long address;
+  @Stable private final int capacity;
+  @Stable private final int overflowWords;
+  @Stable private final int generation;
+  @Stable private final long firstSlot;
 
   /** A view for one registration, whose seqs count from this slot. */
   public Ring(Segment segment, int generation, long firstSlot) {
@@ -164,7 +165,7 @@ public final class Ring {
       int causeIndex,
       SharedClock clock) {
     long stepsBefore = actor.step;
-    long position = claim(payload, reading);
+    long position = claim(payload, reading == null || reading.watched());
     if (position == FULL) {
       activity.clock = Math.max(activity.clock, clock.now());
       return FULL;
@@ -283,13 +284,17 @@ public final class Ring {
         memory, address, slotAt(count(position), capacity) + PAYLOAD, expected, word);
   }
 
-  /** Returns the position of a slot for this record, or {@link #FULL}. */
-  @DontInline
-  public long claim(Payload payload, @Nullable Reading reading) {
+  /**
+   * Returns the position of a slot for this record, or {@link #FULL}.
+   *
+   * @param named whether it may use the last quarter
+   */
+  @ForceInline
+  public long claim(Payload payload, boolean named) {
     if (unfilled.count > 0) {
       abandonUnfilled();
     }
-    return claim(overflowOf(payload), reading == null || reading.watched() ? 4 : 3);
+    return claim(overflowOf(payload), named ? 4 : 3);
   }
 
   /** Claims a slot and this much overflow, unless either ring would be over so many quarters. */

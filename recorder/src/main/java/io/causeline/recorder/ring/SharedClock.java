@@ -1,5 +1,7 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
@@ -18,9 +20,9 @@ public final class SharedClock {
   /** Application threads write it, so it has a cache line of its own. */
   private static final int PUSH = Segment.CLOCK + 8;
 
-  private final Memory memory;
-  private final long address;
-  private final LongSupplier localNanos;
+  @Stable private final Memory memory;
+  @Stable private final long address;
+  @Stable private final LongSupplier localNanos;
 
   SharedClock(Memory memory, LongSupplier localNanos) {
     this.memory = memory;
@@ -28,6 +30,7 @@ public final class SharedClock {
     this.localNanos = localNanos;
   }
 
+  @ForceInline
   public long now() {
     // The offset is read before the floor, and written after it.
     long offset = Direct.getVolatile(memory, address, OFFSET_NANOS);
@@ -36,12 +39,14 @@ public final class SharedClock {
   }
 
   /** The time for a record. How far an earlier event's clock pushes it ahead is noted as error. */
-  @DontInline
+  @ForceInline
   public long notBefore(long earlier) {
     long now = now();
-    if (earlier <= now) {
-      return now;
-    }
+    return earlier <= now ? now : pushedTo(earlier, now);
+  }
+
+  @DontInline
+  private long pushedTo(long earlier, long now) {
     long known;
     do {
       known = memory.getVolatile(PUSH);

@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.ClassBits;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
@@ -26,8 +29,15 @@ public final class Routing {
 
   private static final ClassFacts<Boolean> ROUTES =
       ClassFacts.from(type -> Framework.startsWithAny(Framework.nameOf(type), ROUTERS));
-  private static final ClassFacts<Boolean> ACTS =
-      ClassFacts.from(type -> PASSIVE.stream().noneMatch(name -> Framework.isA(type, name)));
+
+  // For behaviors and interceptors, which a typed actor makes anew for each message.
+  private static final int A_ROUTER = 1;
+  private static final int IS_PASSIVE = 2;
+  private static final ClassBits TRAITS =
+      ClassFacts.bits(
+          type ->
+              (routes(type) ? A_ROUTER : 0)
+                  | (PASSIVE.stream().anyMatch(name -> Framework.isA(type, name)) ? IS_PASSIVE : 0));
 
   private Routing() {}
 
@@ -35,9 +45,20 @@ public final class Routing {
     return ROUTES.get(behavior);
   }
 
+  /** Notes a behavior object that the running actor has made. */
+  @DontInline
+  public static void made(Object behavior) {
+    TracedActor actor = Lane.runningTraced();
+    if (actor != null && ((TRAITS.of(behavior) & A_ROUTER) != 0 || actor.isTypePending())) {
+      actor.refine(behavior.getClass());
+    }
+  }
+
   /** Notes that the running actor puts an interceptor around its behavior. */
-  public static void intercept(TracedActor actor, Object interceptor) {
-    if (actor.intercepted || !ACTS.get(interceptor.getClass())) {
+  @DontInline
+  public static void intercept(Object interceptor) {
+    TracedActor actor = (TRAITS.of(interceptor) & IS_PASSIVE) != 0 ? null : Lane.runningTraced();
+    if (actor == null || actor.intercepted) {
       return;
     }
     actor.intercepted = true;

@@ -38,7 +38,6 @@ public final class Frames extends PersistenceLane {
   private static final int TRY_AGAIN_AFTER = 60;
   private static final int TAKEN_KEPT = 16;
 
-  private final long threadId = Direct.threadId();
   public final boolean ofWorker = Thread.currentThread() instanceof ForkJoinWorkerThread;
 
   /** Whether the thread is one of a dispatcher's own pool, which has {@link BareRuns}. */
@@ -97,7 +96,7 @@ public final class Frames extends PersistenceLane {
   }
 
   /** The thread's stack, without those frames that its lane stands for. */
-  @ForceInline
+  @DontInline // One copy of this serves all the hooks that a thread runs after it wakes.
   public static Frames withLane() {
     Frames own = listed();
     return own != null ? own : find();

@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.Direct;
+import io.causeline.recorder.EventWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.CallSites;
@@ -20,7 +22,7 @@ import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Privileged;
-import io.causeline.recorder.ShortStep;
+import io.causeline.recorder.OpenStep;
 import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
@@ -30,19 +32,21 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The short path. A few fields stand for a thread's commonest frames: an actor's step or a relay,
- * and one message's transport.
+ * A few fields that stand for a thread's commonest frames: an actor's step or a relay, and one
+ * message's transport. An {@link EventWriter} makes their records.
  *
  * <p>Only the hooks that call this class know of it. {@link Frames#current} first {@linkplain
  * #buildFrames builds} the real frames, and those then go on to their end. So every case that is
- * not handled here takes the general path. See journal/decisions/short-path-in-the-agent.md.
+ * not handled here takes the general path. See journal/decisions/the-generated-core.md.
+ *
+ * <p>A hook's entry returns the lane itself, or else a real frame, and its exit is given that.
  */
-public abstract class Lane extends ShortStep {
+public abstract class Lane extends OpenStep {
   /** For tests: 0 takes the general path always, and 70 leaves the lane at 30% of the hooks. */
   private static final int PERCENT =
       Privileged.get(() -> Integer.getInteger("causeline.test.lane-percent", 100));
 
-  // The bits of the state. It has at most one beside TRANSPORT or ORIGINATES.
+  // The bits of the state. It has at most one beside TRANSPORT, FORWARDS or ORIGINATES.
   private static final int TRANSPORT = 1;
   private static final int RELAY = 2;
   static final int STEP = 4;
@@ -62,10 +66,16 @@ public abstract class Lane extends ShortStep {
   /** A relay does work of its own, as a shard does when it looks for an entity. */
   private static final int ORIGINATES = 128;
 
+  /** The transport is that of the very message that the relay was given. */
+  private static final int FORWARDS = 256;
+
   private static final int IN_STEP = STEP | COMMAND;
   private static final int IN_ACTOR = IN_STEP | REPLY | BACK_AT_WRITE | AFTER_WRITE;
 
   public final Context context = new Context();
+
+  /** Lies beside the state, since each hook reads both. */
+  final long threadId = Direct.threadId();
 
   /** How many real frames there are. It is 0 unless the state is. */
   public int depth;
@@ -91,10 +101,8 @@ public abstract class Lane extends ShortStep {
   private long record;
   private long tick;
 
-  /** The message that is on its way out, in its wrapper. Null for one that has come in. */
+  /** A new message that is on its way out, in its wrapper. */
   private @Nullable Object outgoing;
-
-  private @Nullable Object outgoingPayload;
 
   /** The frame that has this place on the stack, or would have. */
   public abstract Frame frameAt(int place);
@@ -103,30 +111,38 @@ public abstract class Lane extends ShortStep {
 
   /** Enters an actor to handle an envelope. {@link #leaveActor} ends that. */
   @DontInline
-  public static Frame receive(ActorHolder actorCell, Parcel in) {
+  public static Object receive(ActorHolder actorCell, Parcel in) {
     Lane lane = forHook();
-    TracedActor traced = (TracedActor) requireNonNull(actorCell.causelineHeld());
-    if (lane.isFree() && traced.onlyRelays && in.causelinePayload() != null) {
-      return lane.enter(RELAY, traced, in);
+    TracedActor actor = (TracedActor) requireNonNull(actorCell.causelineHeld());
+    int as =
+        lane.isFree() && actor.onlyRelays && in.causelinePayload() != null
+            ? RELAY
+            : lane.beginTurn(actor, in);
+    if (as == 0) {
+      return Arrivals.receive(actorCell, in);
     }
-    return lane.receiveStep(actorCell, traced, in);
+    lane.traced = actor;
+    lane.envelope = in;
+    lane.state = as;
+    return lane;
   }
 
+  /** Returns the state for an application's actor, or else 0. */
   @DontInline
-  private Frame receiveStep(ActorHolder actorCell, TracedActor actor, Parcel in) {
+  private int beginTurn(TracedActor actor, Parcel in) {
     // A call that threw has left its line.
     context.site = Sites.NONE;
-    if (isFree()
-        && actor.recorded
-        && actor.started
-        && actor.router == null
-        && !actor.isTypePending()) {
-      int as = steps(actor, in.causelineMessage(), in) ? STEP : stateForOther(actor, in);
-      if (as != 0) {
-        return enter(as, actor, in);
-      }
+    if (!isFree()
+        || !actor.recorded
+        || !actor.started
+        || actor.router != null
+        || actor.isTypePending()) {
+      return 0;
     }
-    return Arrivals.receive(actorCell, in);
+    Object message = in.causelineMessage();
+    return Stamp.isRecord(in.causelineRecord()) && steps(actor, message, in)
+        ? STEP
+        : stateForOther(actor, in);
   }
 
   @ForceInline
@@ -138,7 +154,7 @@ public abstract class Lane extends ShortStep {
       return false;
     }
     if (!held) {
-      actor.noteReached(stepId(), stepBits());
+      actor.noteReached(stepId(), stepBits(actor));
     }
     return true;
   }
@@ -168,22 +184,19 @@ public abstract class Lane extends ShortStep {
     return MessageClasses.isApplications(message);
   }
 
-  @ForceInline
-  private Frame enter(int as, TracedActor actor, Parcel in) {
-    traced = actor;
-    envelope = in;
-    state = as;
-    return frameAt(1);
+  @DontInline
+  public static void leaveActor(Object entered) {
+    if (entered instanceof Frames frames && ((Lane) frames).mayStay().settles()) {
+      ((Lane) frames).clear();
+    } else {
+      leaveFrame(entered, 1);
+    }
   }
 
+  /** Ends a real frame, which has this place if the lane has built it. */
   @DontInline
-  public static void leaveActor(Frame frame) {
-    Lane lane = forHook();
-    if (lane.settles()) {
-      lane.clear();
-    } else {
-      Frame.leave(frame);
-    }
+  private static void leaveFrame(@Nullable Object entered, int place) {
+    Frame.leave(entered instanceof Frames built ? built.frameAt(place) : (Frame) entered);
   }
 
   /** The actor that is running, whether the application's or the framework's. */
@@ -206,12 +219,19 @@ public abstract class Lane extends ShortStep {
     return top.mode == Mode.ACTOR ? top.traced : null;
   }
 
-  /** As {@link Activation#deliver}, if an application actor is running. */
+  /**
+   * As {@link Activation#interpret} or else {@link Activation#deliver}, if an application actor is
+   * running.
+   */
   @DontInline
-  public static void deliver(Object message) {
+  public static void deliver(Object message, boolean toBehavior) {
     Lane lane = forHook();
     if (lane.state == 0 || (lane.isInStep() && message != lane.delivered())) {
-      lane.deliverOther(message);
+      if (toBehavior) {
+        lane.interpretOther(message);
+      } else {
+        lane.deliverOther(message);
+      }
     }
   }
 
@@ -225,15 +245,6 @@ public abstract class Lane extends ShortStep {
     Activation activation = Frames.current().top().activation();
     if (activation != null) {
       activation.deliver(message);
-    }
-  }
-
-  /** As {@link Activation#interpret}, if an application actor is running. */
-  @DontInline
-  public static void interpret(Object message) {
-    Lane lane = forHook();
-    if (lane.state == 0 || (lane.isInStep() && message != lane.delivered())) {
-      lane.interpretOther(message);
     }
   }
 
@@ -269,7 +280,7 @@ public abstract class Lane extends ShortStep {
   @DontInline
   public static long currentTurn() {
     Lane lane = forHook();
-    return lane.state == STEP ? lane.turn() : Frames.current().top().turn();
+    return lane.state == STEP || lane.state == RELAY ? lane.turn() : Frames.current().top().turn();
   }
 
   private long turn() {
@@ -303,11 +314,11 @@ public abstract class Lane extends ShortStep {
 
   @DontInline
   private @Nullable SetUp setUpInActor(BuiltIn kind) {
-    return sendsBuiltIn(kind)
+    return sendsBuiltIn()
         ? new SetUp(
             kind,
-            sentId(),
-            sentBits(),
+            actor().latest,
+            sentBits(actor()),
             turn(),
             actor(),
             timerMessage,
@@ -338,14 +349,14 @@ public abstract class Lane extends ShortStep {
   }
 
   @ForceInline
-  private boolean opensFor(Object way) {
-    return (state == BACK_AT_WRITE && goesOnInStep(way)) || opens();
+  private boolean opensFor(EventWriter writer) {
+    return (state == BACK_AT_WRITE && goesOnInStep(writer)) || opens();
   }
 
   @DontInline
-  private boolean goesOnInStep(Object way) {
+  private boolean goesOnInStep(EventWriter writer) {
     OwnCarrier write = requireNonNull(actor().write);
-    boolean goesOn = goOnInStep(Node.recorder(), actor(), way, write.record, write.tick);
+    boolean goesOn = writer.goOnInStep(this, actor(), write.record, write.tick);
     state = goesOn ? AFTER_WRITE : state;
     return goesOn;
   }
@@ -354,7 +365,7 @@ public abstract class Lane extends ShortStep {
   private boolean opensBetweenSteps() {
     if (state == BACK_AT_WRITE) {
       OwnCarrier write = requireNonNull(actor().write);
-      if (beginAside(Node.recorder(), actor(), BuiltIn.PERSISTED, write.record, write.tick)) {
+      if (beginAfterWrite(Node.recorder(), actor(), write.record, write.tick)) {
         state = AFTER_WRITE;
       }
     }
@@ -368,7 +379,7 @@ public abstract class Lane extends ShortStep {
       return false;
     }
     actor().noteHandled();
-    actor().noteReached(stepId(), stepBits());
+    actor().noteReached(stepId(), stepBits(actor()));
     return true;
   }
 
@@ -433,31 +444,30 @@ public abstract class Lane extends ShortStep {
     if (payload != message && mayNameLayers(message, payload)) {
       return null;
     } else if (MessageClasses.isApplications(payload)) {
-      Object way = wayToSend(actor, payload);
+      EventWriter writer = writerOfSend(Node.recorder(), actor, payload);
       int site = Math.max(Sites.NONE, context.site);
-      if (way == null || !opensFor(way) || !send(Node.recorder(), actor, payload, way, site)) {
+      if (writer == null || !opensFor(writer) || !writer.send(this, actor, payload, site)) {
         return null;
       }
     } else if (!sendsOwnTraffic(payload)) {
       return null;
     }
     context.site = Math.min(Sites.NONE, context.site);
-    record = sentId();
-    tick = sentBits();
+    record = actor.latest;
+    tick = sentBits(actor);
     return payload;
   }
 
   @DontInline
   private boolean sendsOwnTraffic(Object message) {
     return MessageClasses.isBareFrameworks(message)
-        && MessageClasses.asRecorded(message) instanceof BuiltIn request
-        && sendsBuiltIn(request);
+        && MessageClasses.asRecorded(message) instanceof BuiltIn
+        && sendsBuiltIn();
   }
 
-  @DontInline
-  private boolean sendsBuiltIn(BuiltIn message) {
-    Object way = opens() ? wayToSendBuiltIn(actor()) : null;
-    return way != null && send(Node.recorder(), actor(), message, way, Sites.NONE);
+  @ForceInline
+  private boolean sendsBuiltIn() {
+    return opens() && sendBuiltIn(Node.recorder());
   }
 
   @DontInline
@@ -468,34 +478,52 @@ public abstract class Lane extends ShortStep {
 
   /** Sends a message to another node or an event stream, and starts on its transport. */
   @DontInline
-  public static Frame sendAway(Object message) {
+  public static Object sendAway(Object message) {
     Lane lane = forHook();
-    Object sent = lane.state == TRANSPORT ? null : lane.send(message);
-    if (sent == null) {
+    if (lane.state == TRANSPORT || lane.send(message) == null) {
       return Frame.sendAndRelay(message);
+    } else if (lane.state == RELAY && message == requireNonNull(lane.envelope).causelineMessage()) {
+      lane.state = RELAY | TRANSPORT | FORWARDS;
+    } else {
+      lane.beginTransport(message);
     }
-    lane.outgoing = message;
-    lane.outgoingPayload = sent;
-    lane.state |= TRANSPORT;
-    return lane.frameAt(2);
+    return lane;
+  }
+
+  @DontInline
+  private void beginTransport(Object message) {
+    outgoing = message;
+    state |= TRANSPORT;
+  }
+
+  /** The message that is on its way out, if one is. */
+  @ForceInline
+  private @Nullable Object leaving() {
+    return (state & FORWARDS) != 0 ? requireNonNull(envelope).causelineMessage() : outgoing;
   }
 
   /** Stamps one of Artery's envelopes. They are pooled, so none may keep the message alive. */
   @DontInline
   public static void stampOutbound(Parcel out) {
     Lane lane = forHook();
-    if (lane.outgoing != null && lane.outgoing == out.causelineMessage()) {
+    Object leaving = lane.leaving();
+    if (leaving != null && leaving == out.causelineMessage()) {
       out.causelineCarry(lane.record, lane.tick, null);
     } else {
-      out.causelineCarry(Stamp.NONE, 0, null);
-      stampInFrame(out);
-      out.causelineCarry(out.causelineRecord(), out.causelineTick(), null);
+      stampOutboundInFrame(out);
     }
   }
 
-  /** Starts on the transport of a message that has come from another node. */
+  @DontInline
+  private static void stampOutboundInFrame(Parcel out) {
+    out.causelineCarry(Stamp.NONE, 0, null);
+    stampInFrame(out);
+    out.causelineCarry(out.causelineRecord(), out.causelineTick(), null);
+  }
+
+  /** Starts on the transport of a message from another node. {@link #leaveArrival} ends that. */
   @ForceInline
-  public static Frame arrive(Parcel in) {
+  public static Object arrive(Parcel in) {
     Lane lane = forHook();
     if (!lane.isFree() || in.causelinePayload() != null) {
       return Frame.relay(in);
@@ -503,29 +531,38 @@ public abstract class Lane extends ShortStep {
     lane.record = in.causelineRecord();
     lane.tick = in.causelineTick();
     lane.state = TRANSPORT;
-    return lane.frameAt(1);
+    return lane;
   }
 
   /** As {@link Frame#originateInActor}. */
   @DontInline
-  public static Frame originateInActor() {
+  public static Object originateInActor() {
     Lane lane = forHook();
     if (lane.state != RELAY) {
       return Frame.originateInActor();
     }
     lane.state |= ORIGINATES;
-    return lane.frameAt(2);
+    return lane;
   }
 
-  /** Ends what {@link #sendAway}, {@link #arrive} or {@link #originateInActor} began. */
+  @ForceInline
+  public static void leaveArrival(@Nullable Object entered) {
+    leaveTransport(entered, 1);
+  }
+
+  /** Ends what {@link #sendAway} or {@link #originateInActor} began. */
+  @ForceInline
+  public static void leaveTransport(@Nullable Object entered) {
+    leaveTransport(entered, 2);
+  }
+
   @DontInline
-  public static void leaveTransport(@Nullable Frame frame) {
-    Lane lane = forHook();
-    if (lane.state == 0 || frame == null) {
-      Frame.leave(frame);
+  private static void leaveTransport(@Nullable Object entered, int place) {
+    if (entered instanceof Frames frames && ((Lane) frames).mayStay().state != 0) {
+      frames.state &= ~(TRANSPORT | FORWARDS | ORIGINATES);
+      ((Lane) frames).forgetOutgoing();
     } else {
-      lane.state &= ~(TRANSPORT | ORIGINATES);
-      lane.forgetOutgoing();
+      leaveFrame(entered, place);
     }
   }
 
@@ -539,6 +576,7 @@ public abstract class Lane extends ShortStep {
       frame.traced = traced;
       frame.causelineCarry(in.causelineRecord(), in.causelineTick(), in.causelinePayload());
       if ((state & RELAY) != 0) {
+        frame.swapTurn(turn);
         Arrivals.relay(frame, actor(), in);
       } else {
         buildActorsFrame(frame, in.causelineMessage());
@@ -546,13 +584,20 @@ public abstract class Lane extends ShortStep {
     }
     if ((state & TRANSPORT) != 0) {
       Frame frame = frameAt(depth + 1);
-      frame.causelineCarry(record, tick, outgoingPayload);
-      frame.wrapped = outgoing;
+      Object leaving = leaving();
+      frame.causelineCarry(record, tick, leaving == null ? null : payloadOf(leaving));
+      frame.wrapped = leaving;
       frame.push(Mode.FRAMEWORK, Relays.ANY);
     } else if ((state & ORIGINATES) != 0) {
       frameAt(2).push(Mode.FRAMEWORK, Relays.NOTHING).traced = traced;
     }
     clear();
+  }
+
+  private @Nullable Object payloadOf(Object leaving) {
+    return (state & FORWARDS) != 0
+        ? requireNonNull(envelope).causelinePayload()
+        : MessageClasses.outOfPlainWrapper(leaving);
   }
 
   private void buildActorsFrame(Frame frame, Object message) {
@@ -595,7 +640,6 @@ public abstract class Lane extends ShortStep {
   private void forgetOutgoing() {
     if (outgoing != null) {
       outgoing = null;
-      outgoingPayload = null;
     }
   }
 
@@ -606,8 +650,17 @@ public abstract class Lane extends ShortStep {
 
   @ForceInline
   static Frames forHook() {
-    return PERCENT == 100 || ThreadLocalRandom.current().nextInt(100) < PERCENT
-        ? Frames.withLane()
-        : Frames.current();
+    Frames own = Frames.withLane();
+    ((Lane) own).mayStay();
+    return own;
+  }
+
+  /** In tests it leaves the lane at random. */
+  @ForceInline
+  private Lane mayStay() {
+    if (PERCENT != 100 && state != 0 && ThreadLocalRandom.current().nextInt(100) >= PERCENT) {
+      buildFrames();
+    }
+    return this;
   }
 }

@@ -43,7 +43,7 @@ public abstract class PersistenceLane extends Lane {
   @DontInline
   public static void markWriting(JournalState event) {
     PersistenceLane lane = forHook();
-    if (!lane.opens() || !lane.mark(Node.recorder(), lane.actor(), Mark.WRITING, event)) {
+    if (!lane.opens() || !lane.markWriting(Node.recorder(), lane.actor(), event)) {
       Frames.current().top().activation.markJournal(Mark.WRITING);
     }
   }
@@ -53,7 +53,7 @@ public abstract class PersistenceLane extends Lane {
   public static void beginWrite() {
     PersistenceLane lane = forHook();
     if (lane.opens()) {
-      lane.actor().placeOfWrite().causelineCarry(lane.stepId(), lane.stepBits(), null);
+      lane.actor().placeOfWrite().causelineCarry(lane.stepId(), stepBits(lane.actor()), null);
       return;
     }
     Activation activation = Frames.current().top().activation();

@@ -56,6 +56,16 @@ final class FrameBytes {
     }
   }
 
+  /** The two places may overlap. */
+  @ForceInline
+  void copy(int from, int to, int size) {
+    if (Direct.ON) {
+      UNSAFE.copyMemory(array, checked(from, size), array, checked(to, size), size);
+    } else {
+      buffer.put(to, buffer, from, size);
+    }
+  }
+
   @ForceInline
   private long checked(int at, int size) {
     if (at < 0 || at > limit - size) {

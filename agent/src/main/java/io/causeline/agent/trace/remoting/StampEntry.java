@@ -53,10 +53,7 @@ public final class StampEntry {
     }
     int end = buffer.position();
     buffer.position(end + shift);
-    // The last word may begin before the rest, and its first bytes then land under the entry.
-    for (int at = end - Long.BYTES; at > restAt - Long.BYTES; at -= Long.BYTES) {
-      frame.putLong(at + shift, frame.longAt(at));
-    }
+    frame.copy(restAt, restAt + shift, end - restAt);
     frame.putInt(0, first | METADATA_FLAG);
     for (int at = FIRST_TAG_AT; at < METADATA_AT; at += Integer.BYTES) {
       int offset = frame.intAt(at);

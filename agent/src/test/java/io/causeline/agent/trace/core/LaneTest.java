@@ -200,21 +200,18 @@ class LaneTest {
     }
 
     private void receive(Actor actor, Envelope in) {
-      Frame frame = usesLane() ? Lane.receive(actor, in) : Arrivals.receive(actor, in);
+      Object frame = usesLane() ? Lane.receive(actor, in) : Arrivals.receive(actor, in);
       if (tracedActorOf(actor).journal != null) {
         persist(in);
       } else if (in.message instanceof AdaptMessage) {
         usesLane();
-        Lane.deliver(random.nextBoolean() ? MessageClasses.unwrap(in.message) : newMessage());
+        Lane.deliver(random.nextBoolean() ? MessageClasses.unwrap(in.message) : newMessage(), false);
       }
       for (int acts = random.nextInt(4); acts > 0; acts--) {
         act(in.message);
       }
-      if (usesLane()) {
-        Lane.leaveActor(frame);
-      } else {
-        Frame.leave(frame);
-      }
+      usesLane();
+      Lane.leaveActor(frame);
       if (actor.held instanceof TracedActor reached) {
         note(reached);
       }
@@ -244,7 +241,7 @@ class LaneTest {
                   () -> HandlerEvents.duringWrite(new InternalProtocol.JournalResponse(reply)))
               : List.of(
                   () -> PersistenceLane.awaitHandler(true),
-                  () -> Lane.interpret(new InternalProtocol.IncomingCommand<>(in.message)),
+                  () -> Lane.deliver(new InternalProtocol.IncomingCommand<>(in.message), true),
                   () -> PersistenceLane.awaitHandler(false),
                   () -> HandlerEvents.writing(event, false, 0),
                   () ->
@@ -288,7 +285,7 @@ class LaneTest {
       switch (random.nextInt(14)) {
         case 0 -> tellOtherNode(message);
         case 7 -> {
-          Frame own = usesLane() ? Lane.originateInActor() : Frame.originateInActor();
+          Object own = usesLane() ? Lane.originateInActor() : Frame.originateInActor();
           if (random.nextBoolean()) {
             tell(message);
           }
@@ -300,9 +297,9 @@ class LaneTest {
         case 2 -> {
           usesLane();
           if (random.nextInt(4) == 0) {
-            Lane.deliver(message);
+            Lane.deliver(message, false);
           }
-          Lane.interpret(message);
+          Lane.deliver(message, true);
           Activation running = random.nextBoolean() ? running() : null;
           if (running != null) {
             OwnCarrier place = new OwnCarrier();
@@ -338,7 +335,7 @@ class LaneTest {
     }
 
     private void tellOtherNode(Object message) {
-      Frame sending = usesLane() ? Lane.sendAway(message) : Frame.sendAndRelay(message);
+      Object sending = usesLane() ? Lane.sendAway(message) : Frame.sendAndRelay(message);
       Envelope packet = new Envelope(random.nextInt(4) == 0 ? newMessage() : message);
       usesLane();
       Lane.stampOutbound(packet);
@@ -347,21 +344,19 @@ class LaneTest {
       FutureTask<Object> arrival =
           new FutureTask<>(
               () -> {
-                Frame arriving = usesLane() ? Lane.arrive(packet) : Frame.relay(packet);
+                Object arriving = usesLane() ? Lane.arrive(packet) : Frame.relay(packet);
                 tell(packet.message);
-                leaveTransport(arriving);
+                usesLane();
+                Lane.leaveArrival(arriving);
                 return packet;
               });
       new Thread(arrival, "remote").start();
       assertThat(arrival).succeedsWithin(Duration.ofMinutes(1));
     }
 
-    private void leaveTransport(Frame frame) {
-      if (usesLane()) {
-        Lane.leaveTransport(frame);
-      } else {
-        Frame.leave(frame);
-      }
+    private void leaveTransport(Object entered) {
+      usesLane();
+      Lane.leaveTransport(entered);
     }
 
     private static @Nullable Activation running() {

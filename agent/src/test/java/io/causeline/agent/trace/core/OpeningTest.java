@@ -36,7 +36,7 @@ class OpeningTest {
     Envelope letter = new Envelope(new Load(1));
     letter.causelineCarry(Stamp.NONE, Stamps.NO_PAST, letter.causelineMessage());
 
-    Frame handling = Lane.receive(stasher, letter);
+    Object handling = Lane.receive(stasher, letter);
     try {
       node.kill();
       node.finishKilled();

@@ -6,7 +6,7 @@ import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
-import io.causeline.recorder.ShortStep;
+import io.causeline.recorder.OpenStep;
 import io.causeline.wire.Stamp;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
@@ -23,7 +23,7 @@ public final class HandOverStress {
   private HandOverStress() {}
 
   /** One step, as the agent's lane makes it. */
-  private static final class Step extends ShortStep {
+  private static final class Step extends OpenStep {
     private final SmallRing ring = new SmallRing();
     private final ActorState actor = SmallRing.actor("dock");
     private final Recorder recorder = ring.recorderFor(actor);

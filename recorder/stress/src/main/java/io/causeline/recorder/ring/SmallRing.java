@@ -22,15 +22,7 @@ final class SmallRing {
 
   private static final int WORDS = Segment.words(SLOTS);
 
-  private static final RoleReader ROLE =
-      new AppliedPlan(
-              new RecordingOrder(
-                  1,
-                  new RecordingOrder.Node(1, 1, 1, 0, 0),
-                  new CapturePlan(1, List.of("id"), List.of(), List.of(), List.of(), List.of()),
-                  0,
-                  false))
-          .readerOf(actor("role"));
+  private static final RoleReader ROLE = newRole();
 
   private final Segment segment =
       new Segment(Memory.of(ByteBuffer.allocateDirect(WORDS * Long.BYTES)), SLOTS);
@@ -41,6 +33,12 @@ final class SmallRing {
   final SharedClock clock = segment.clock(() -> nanos.addAndGet(1000));
   final RingReader reader = new RingReader(segment);
 
+  private static RoleReader newRole() {
+    CapturePlan plan = new CapturePlan(1, List.of("id"), List.of(), List.of(), List.of(), List.of());
+    RecordingOrder.Node node = new RecordingOrder.Node(1, 1, 1, 0, 0);
+    return new AppliedPlan(new RecordingOrder(1, node, plan, 0, false)).readerOf(actor("role"));
+  }
+
   static ActorState actor(String id) {
     return new ActorState("Dock", id, null, () -> "");
   }
@@ -48,9 +46,11 @@ final class SmallRing {
   /** A recorder that writes here, and to which the actor is known. */
   Recorder recorderFor(ActorState actor) {
     RecordWriter recordWriter = new RecordWriter();
-    recordWriter.use(new Recording(new Registration(1, 1, 1, 0, clock, ring), ROLE.appliedPlan));
+    // A role's writers belong to one recording.
+    RoleReader role = newRole();
+    recordWriter.use(new Recording(new Registration(1, 1, 1, 0, clock, ring), role.appliedPlan));
     actor.generation = 1;
-    actor.reader = ROLE;
+    actor.reader = role;
     return new Recorder(recordWriter, null);
   }
 

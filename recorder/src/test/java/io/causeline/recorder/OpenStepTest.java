@@ -1,5 +1,12 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.RoleReader;
+import io.causeline.wire.RecordKind;
+import java.util.HashSet;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.MemoryNode;
@@ -14,11 +21,27 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Plays random steps on the general path, on the short one, and changing between them. */
-class ShortStepTest {
-  record Order(String id) {}
+/** Plays random steps on the general path, by shared and generated writers, and changing. */
+class OpenStepTest {
+  static class Order {
+    final @Nullable Object id;
 
-  record Load(long id, Order order) {}
+    Order(@Nullable Object id) {
+      this.id = id;
+    }
+  }
+
+  /** Its field hides the one that its declared class has. */
+  static final class RushOrder extends Order {
+    @SuppressWarnings("HidingField")
+    final String id = "rush";
+
+    RushOrder() {
+      super("hidden");
+    }
+  }
+
+  record Load(long id, @Nullable Order order, String dock) {}
 
   record Bill(int id) {}
 
@@ -36,18 +59,40 @@ class ShortStepTest {
   @Test
   void bothPathsGiveTheSameBatchesAndStamps() {
     int shortCalls = 0;
+    int generatedUses = 0;
     for (int seed = 0; seed < 40; seed++) {
       List<String> general = new Run(seed, 0).play();
       for (int percent : List.of(100, 80)) {
         Run run = new Run(seed, percent);
         assertThat(run.play().equals(general)).as("seed %d at %d%%", seed, percent).isTrue();
         shortCalls += run.shortSteps;
+        generatedUses += run.generatedUses;
       }
     }
     assertThat(shortCalls).as("steps on the short path, of 48,000").isGreaterThan(10_000);
+    assertThat(generatedUses).as("events by generated writers").isGreaterThan(10_000);
   }
 
-  private static final class Run extends ShortStep {
+  @Test
+  void aWriterIsGeneratedOnceItHasBeenUsedOften() {
+    try (Recorder recorder = new MemoryNode(1, Run.plan(1), batch -> {}).recorder()) {
+      ActorState actor = new ActorState(null, "7", Dock.class, () -> "");
+      recorder.start(new Context(), actor, Stamp.NONE, 0);
+      OpenStep step = new Run(0, 100);
+      List<Boolean> generated = new ArrayList<>();
+      for (int use = 0; use <= EventWriter.USES_WHILE_SHARED; use++) {
+        long bits = Stamp.tick(actor.clock, 1);
+        assertThat(step.beginStep(recorder, actor, new Bill(use), actor.latest, bits, false))
+            .isTrue();
+        EventWriter writer = requireNonNull(actor.reader).receive(new Bill(0)).writer;
+        generated.add(requireNonNull(writer).getClass().isHidden());
+        recorder.recordWriter.generateWriters();
+      }
+      assertThat(generated.indexOf(true)).isEqualTo(EventWriter.USES_WHILE_SHARED);
+    }
+  }
+
+  private static final class Run extends OpenStep {
     private final List<String> output = new ArrayList<>();
     private final Context context = new Context();
     private final Counter counter = new Counter();
@@ -62,7 +107,9 @@ class ShortStepTest {
     private long stampBits;
     private boolean isShort;
     private boolean undecided;
+    private final Set<EventWriter> used = new HashSet<>();
     int shortSteps;
+    int generatedUses;
 
     Run(int seed, int percent) {
       this.percent = percent;
@@ -113,6 +160,7 @@ class ShortStepTest {
               && beginStep(recorder, actor, message, stampId, stampBits, undecided);
       if (isShort) {
         shortSteps++;
+        noteUsed(actor, message, RecordKind.STEP);
       } else {
         context.push();
         if (undecided) {
@@ -141,15 +189,17 @@ class ShortStepTest {
       boolean floods = random.nextInt(1000) == 0;
       for (int sends = floods ? Stamp.INDEX_MAX + 9 : random.nextInt(4); sends > 0; sends--) {
         Object message = floods ? "plain" : message();
-        Object way = staysShort() ? wayToSend(actor, message) : null;
+        EventWriter writer = staysShort() ? writerOfSend(recorder, actor, message) : null;
         int site = random.nextBoolean() ? Sites.NONE : Sites.of("Shop.java", 1 + random.nextInt(3));
-        if (way == null || !send(recorder, actor, message, way, site)) {
+        if (writer == null || !writer.send(this, actor, message, site)) {
           leaveShortPath(actor);
           context.site = site;
           recorder.send(context, message);
+        } else if (!floods) {
+          noteUsed(actor, message, RecordKind.SEND);
         }
-        stampId = isShort ? sentId() : context.stampId();
-        stampBits = isShort ? sentBits() : context.stampBits();
+        stampId = isShort ? actor.latest : context.stampId();
+        stampBits = isShort ? sentBits(actor) : context.stampBits();
         output.add(stampId + " " + stampBits);
         if (!floods) {
           disturb();
@@ -159,7 +209,7 @@ class ShortStepTest {
         recorder.mark(context);
       }
       output.add(
-          isShort ? stepId() + " " + stepBits() : context.stampId() + " " + context.stampBits());
+          isShort ? stepId() + " " + stepBits(actor) : context.stampId() + " " + context.stampBits());
     }
 
     private boolean staysShort() {
@@ -182,15 +232,47 @@ class ShortStepTest {
         node.flushWholeSlices();
       } else if (draw < 6) {
         node.use(plan(random.nextInt(9)), random.nextInt(6) == 0);
+      } else if (draw < 40) {
+        generateSome();
+      }
+    }
+
+    /** As if each writer in use had been used often. */
+    private void generateSome() {
+      for (EventWriter writer : used) {
+        if (writer instanceof EventWriter.Shared shared) {
+          shared.replaceByGenerated();
+        }
+      }
+      used.clear();
+    }
+
+    private void noteUsed(ActorState actor, Object message, RecordKind kind) {
+      RoleReader role = requireNonNull(actor.reader);
+      EventWriter writer =
+          (kind == RecordKind.STEP ? role.receive(message) : role.send(message)).writer;
+      if (writer != null) {
+        used.add(writer);
+        generatedUses += writer.getClass().isHidden() ? 1 : 0;
       }
     }
 
     private Object message() {
       return switch (random.nextInt(4)) {
-        case 0 -> new Load(random.nextLong() >> 3, new Order("o".repeat(random.nextInt(30))));
+        case 0 -> new Load(random.nextLong() >> 3, order(), "dock-" + random.nextInt(99));
         case 1 -> new Bill(random.nextInt());
         case 2 -> counter;
         default -> "plain";
+      };
+    }
+
+    private @Nullable Order order() {
+      return switch (random.nextInt(8)) {
+        case 0 -> null;
+        case 1 -> new RushOrder();
+        case 2 -> new Order(null);
+        case 3 -> new Order(Optional.of(7));
+        default -> new Order("o".repeat(random.nextInt(30)));
       };
     }
 
@@ -198,7 +280,7 @@ class ShortStepTest {
       return RecorderTest.plan(
           version,
           List.of(),
-          new Capture(EventKind.SEND, "Dock", "Load", List.of("id", "order.id")),
+          new Capture(EventKind.SEND, "Dock", "Load", List.of("id", "order.id", "dock")),
           new Capture(EventKind.SEND, "Dock", "Counter", List.of("next()")),
           new Capture(
               version % 2 == 0 ? EventKind.SEND : EventKind.RECEIVE, null, "Bill", List.of("id")));
