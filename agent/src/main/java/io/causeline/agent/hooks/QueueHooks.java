@@ -39,9 +39,7 @@ public final class QueueHooks {
     }
   }
 
-  @Hook(
-      in = POOL,
-      method = {"getTask", "remove"})
+  @Hook(in = POOL, method = "remove")
   public static final class TakenByPool {
     @OnMethodEnter
     public static void enter() {

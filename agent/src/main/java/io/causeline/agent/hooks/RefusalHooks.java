@@ -144,7 +144,7 @@ public final class RefusalHooks {
   public static final class TellOfCall {
     @OnMethodEnter
     public static void enter(@This Holder breaker, @MethodName String method) {
-      if (breaker.causelineHeld() instanceof Breaker notes) {
+      if (breaker.causelineHeld() instanceof Breaker notes && notes.hasListeners()) {
         notes.tell(Breaker.eventOf(method));
       }
     }

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.actors.JournalRoute;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
@@ -29,7 +30,11 @@ public final class ScalaFutureHooks {
   public static final class MakeCallback {
     @OnMethodExit
     public static void exit(@This Callback callback, @Argument(1) @Nullable Object function) {
-      if (function != null) {
+      if (function == null) {
+        return;
+      } else if (JournalRoute.hasCallback(function)) {
+        Promises.leaveUnnoted((Noted) callback);
+      } else {
         callback.causelineSetUp(SetUp.scalaCallback(function));
       }
     }
@@ -70,7 +75,9 @@ public final class ScalaFutureHooks {
 
     @OnMethodExit(onThrow = true)
     public static void exit(@Enter @Nullable Frame frame) {
-      Continuation.endCallback(frame);
+      if (frame != null) {
+        Continuation.endCallback(frame);
+      }
     }
   }
 
@@ -78,7 +85,9 @@ public final class ScalaFutureHooks {
   public static final class Complete {
     @OnMethodEnter
     public static void enter(@This Noted promise, @Argument(1) Object result) {
-      Promises.complete(promise, result);
+      if (!Promises.isUnnoted(promise)) {
+        Promises.complete(promise, result);
+      }
     }
   }
 

@@ -141,12 +141,16 @@ public final class TaskHooks {
   @Hook(in = POOL, method = "getTask")
   public static final class NextTask {
     @OnMethodEnter
-    public static void enter() {
-      Tasks.endPooled();
+    public static Frames enter() {
+      return Tasks.awaitPooled();
     }
 
-    @OnMethodExit
-    public static void exit(@This Object pool, @Return @Nullable Object task) {
+    @OnMethodExit(onThrow = true)
+    public static void exit(
+        @This Object pool, @Enter @Nullable Frames stack, @Return @Nullable Object task) {
+      if (stack != null) {
+        stack.accounting--;
+      }
       if (task != null) {
         Tasks.beginPooled(pool, task);
       }

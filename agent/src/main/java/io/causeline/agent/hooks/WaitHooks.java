@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.tasks.Parts;
 import io.causeline.agent.trace.tasks.Promises;
@@ -52,6 +53,7 @@ public final class WaitHooks {
       probed = Probed.CLASSIC)
   public static final class MakeFuture {
     @OnMethodExit
+    @ForceInline
     public static void exit(@This Object future) {
       Waits.made(future);
     }

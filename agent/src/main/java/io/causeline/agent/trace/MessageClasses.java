@@ -60,6 +60,12 @@ public final class MessageClasses {
   private static final List<String> SOCKET =
       List.of("io.Tcp$", "stream.impl.io.TcpConnectionStage$Write");
 
+  private static final List<String> AROUND_WRITES =
+      List.of(
+          "pattern.CircuitBreaker$",
+          "persistence.journal.AsyncWriteJournal$",
+          "persistence.journal.japi.AsyncWriteJournal$");
+
   /** What a wrapper may call the field that holds its content. */
   private static final List<String> CONTENT_FIELDS =
       List.of("message", "msg", "_message", "event", "status", "c", "value");
@@ -94,7 +100,12 @@ public final class MessageClasses {
   private static final int JOURNAL_RESPONSE = 1 << 20;
   private static final int UPSERTED = 1 << 21;
   private static final int FAILED_STATUS = 1 << 22;
-  private static final int OFFSET_SHIFT = 24;
+  private static final int WRITE_REQUEST = 1 << 23;
+
+  /** It is no message, but a function that the framework has for a journal's futures. */
+  private static final int JOURNALS_CODE = 1 << 24;
+
+  private static final int OFFSET_SHIFT = 25;
 
   private static final Map<String, Integer> FLAGS_BY_NAME =
       Map.of(
@@ -103,6 +114,7 @@ public final class MessageClasses {
           "scala.Some", SOME,
           "actor.Status$Failure", FAILED_STATUS,
           "scala.collection.immutable.$colon$colon", LIST_CELL,
+          "persistence.JournalProtocol$WriteMessages", WRITE_REQUEST,
           "persistence.JournalProtocol$WriteMessageSuccess", CONFIRMATION,
           "persistence.JournalProtocol$WriteMessageRejected", FAILED_WRITE,
           "persistence.JournalProtocol$WriteMessageFailure", FAILED_WRITE);
@@ -267,6 +279,21 @@ public final class MessageClasses {
         && !Framework.isPlatform(message.getClass().getName());
   }
 
+  public static boolean isWriteRequest(Object message) {
+    return has(message, WRITE_REQUEST);
+  }
+
+  public static boolean isJournalsCode(Object function) {
+    return has(function, JOURNALS_CODE);
+  }
+
+  /** Whether a thread with no past gives this no record and no past, as to a journal's reply. */
+  @SuppressWarnings("EnumOrdinal")
+  public static boolean isPastlessReply(Object message) {
+    int flags = KIND_MASK | HOLDS | CARRIER | REQUEST | COMMON;
+    return (factsAbout(message) & flags) == Kind.INTERNAL.ordinal();
+  }
+
   /** Whether a journal says by this that it has not made a write. */
   public static boolean isFailedWrite(Object message) {
     return has(message, FAILED_WRITE);
@@ -355,6 +382,7 @@ public final class MessageClasses {
         FrameworkRole.isRequest(type)
             ? REQUEST
             : Framework.startsWithAny(name, SOCKET) ? SOCKET_TRAFFIC : 0;
+    facts |= Framework.startsWithAny(name, AROUND_WRITES) ? JOURNALS_CODE : 0;
     facts |= common ? COMMON : 0;
     facts |= Unrecorded.OWN_TRAFFIC.has(ancestry) ? PLUMBING : 0;
     facts |= Omissions.hasOtherSpelling(type) ? OTHER_SPELLING : 0;

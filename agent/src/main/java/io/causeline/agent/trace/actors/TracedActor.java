@@ -53,7 +53,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
           "persistence.typed.javadsl.EventSourcedBehavior",
           "persistence.typed.state.javadsl.DurableStateBehavior");
 
-  private record Traits(Role role, boolean stashes, boolean persists) {}
+  private static final String RESEQUENCER = "persistence.journal.AsyncWriteJournal$Resequencer";
+
+  private record Traits(Role role, boolean stashes, boolean persists, boolean isJournal) {}
 
   private static final ClassFacts<Traits> TRAITS = ClassFacts.from(TracedActor::traitsOf);
 
@@ -74,6 +76,11 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** The class of an actor that is the framework's own. */
   Class<?> frameworkClass = Object.class;
+
+  /** Whether it is the actor of a journal's plugin. */
+  public boolean isJournal;
+
+  JournalRoute.Call breakerCall = JournalRoute.Call.OTHER;
 
   boolean doesIo;
   boolean doesSharding;
@@ -427,7 +434,8 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     // Artery's streams are remoting, which is transport.
     boolean artery = found == Role.OPAQUE && name(self).matches("remote(Control)?-\\d+-.*");
     role = artery ? Role.RELAY : found;
-    quiet = artery;
+    // A journal's resequencer only passes on replies, which have no past.
+    quiet = artery || Framework.nameOf(type).equals(RESEQUENCER);
     defaultType = type;
     if (role == Role.APPLICATION && entity != null) {
       Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
@@ -445,6 +453,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
       makeOpaque();
     } else {
       frameworkClass = type;
+      isJournal = TRAITS.get(type).isJournal();
       doesIo = Framework.nameOf(type).startsWith("io.");
       doesSharding = Framework.nameOf(type).startsWith("cluster.sharding.");
       frameworkRole = artery ? FrameworkRole.SILENT : FrameworkRole.of(type);
@@ -474,7 +483,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
       OwnCode.add(type);
     }
     boolean persists = PERSISTENT.stream().anyMatch(name -> Framework.isA(type, name));
-    return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"), persists);
+    return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"), persists, Framework.isA(type, "persistence.journal.AsyncWriteJournal"));
   }
 
   private static Role roleOf(Class<?> type) {

@@ -170,8 +170,9 @@ public final class Frames extends PersistenceLane {
     return withLane().isIdle();
   }
 
+  @Override
   @ForceInline
-  private boolean isIdle() {
+  boolean isIdle() {
     return (state | depth | bareUses) == 0;
   }
 

@@ -109,6 +109,8 @@ public abstract class Lane extends OpenStep {
 
   public abstract long newTurn(boolean threads);
 
+  abstract boolean isIdle();
+
   /** Enters an actor to handle an envelope. {@link #leaveActor} ends that. */
   @DontInline
   public static Object receive(ActorHolder actorCell, Parcel in) {
@@ -208,7 +210,23 @@ public abstract class Lane extends OpenStep {
         : (lane.state & TRANSPORT) == 0 ? lane.traced : null;
   }
 
-  /** The same if it is the application's; otherwise null. */
+  /** The message that a running relay has in hand, in its wrappers. */
+  @DontInline
+  public static @Nullable Object relayed() {
+    Lane lane = forHook();
+    return lane.state == RELAY
+        ? requireNonNull(lane.envelope).causelineMessage()
+        : Frames.current().top().wrapped;
+  }
+
+  /** If so, a relay is running that gives no past to what it makes, and follows nothing. */
+  @DontInline
+  public static boolean isInSilentRelay() {
+    Lane lane = forHook();
+    return lane.state == RELAY && lane.actor().frameworkRole == FrameworkRole.SILENT;
+  }
+
+  /** The running actor if it is the application's; otherwise null. */
   @DontInline
   public static @Nullable TracedActor runningActor() {
     Lane lane = forHook();
@@ -420,7 +438,21 @@ public abstract class Lane extends OpenStep {
     } else if (state == TRANSPORT) {
       return MessageClasses.applicationsIn(message);
     }
-    return state == 0 || (state & ~IN_ACTOR) != 0 ? null : sendInActor(message);
+    return state == 0
+        ? sendFromNowhere(message)
+        : (state & ~IN_ACTOR) != 0 ? null : sendInActor(message);
+  }
+
+  /** A quiet actor runs in no frame, and a journal's sends its replies so. */
+  @DontInline
+  private @Nullable Object sendFromNowhere(Object message) {
+    if (!isIdle() || PERCENT == 0 || !MessageClasses.isPastlessReply(message)) {
+      return null;
+    }
+    context.site = Math.min(Sites.NONE, context.site);
+    record = Stamp.NONE;
+    tick = Stamps.NO_PAST;
+    return message;
   }
 
   @DontInline
@@ -480,7 +512,7 @@ public abstract class Lane extends OpenStep {
   @DontInline
   public static Object sendAway(Object message) {
     Lane lane = forHook();
-    if (lane.state == TRANSPORT || lane.send(message) == null) {
+    if ((lane.state & ~TRANSPORT) == 0 || lane.send(message) == null) {
       return Frame.sendAndRelay(message);
     } else if (lane.state == RELAY && message == requireNonNull(lane.envelope).causelineMessage()) {
       lane.state = RELAY | TRANSPORT | FORWARDS;

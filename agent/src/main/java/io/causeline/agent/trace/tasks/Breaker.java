@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.actors.JournalRoute;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.ClassFacts;
@@ -29,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Breaker {
   private static final ClassFacts<Field> STATE = field("_currentStateDoNotCallMeDirectly");
   private static final ClassFacts<Field> FAILURES_MAX = field("maxFailures");
+  private static final ClassFacts<Field> TIME_OUT = field("callTimeout");
 
   /** The method that asks for a state, such as {@code isOpen}. */
   private static final ClassFacts<String> QUESTIONS =
@@ -41,6 +45,10 @@ public final class Breaker {
   private static final String REFUSAL = "CallBreakerOpen";
 
   private final Object breaker;
+
+  /** Whether the framework has made it for a journal, and it arms a timer for each call. */
+  private final boolean ofJournal;
+
   private final Past failures = new Past();
   private final Past opened = new Past();
   private final Past trial = new Past();
@@ -77,6 +85,22 @@ public final class Breaker {
 
   public Breaker(Object breaker) {
     this.breaker = breaker;
+    TracedActor maker = Lane.runningTraced();
+    ofJournal =
+        maker != null
+            && maker.isJournal
+            && isMadeByJournal()
+            && Reflect.callLong(read(TIME_OUT), "length") > 0;
+  }
+
+  private static boolean isMadeByJournal() {
+    return Threads.firstCaller(type -> !isPartOfMaking(type))
+        .filter(type -> Framework.nameOf(type).equals("persistence.journal.AsyncWriteJournal"))
+        .isPresent();
+  }
+
+  private static boolean isPartOfMaking(Class<?> type) {
+    return type.getClassLoader() == null || Framework.nameOf(type).startsWith("pattern.");
   }
 
   private static Breaker of(Object state) {
@@ -85,6 +109,13 @@ public final class Breaker {
 
   /** Notes a call through a breaker that is in this state. */
   public static void called(Object state) {
+    JournalRoute.noteCall(of(state).ofJournal);
+    if (!Lane.isInSilentRelay()) {
+      foundForCall(state);
+    }
+  }
+
+  private static void foundForCall(Object state) {
     found(state);
     if (QUESTIONS.get(state.getClass()).equals("isOpen")) {
       of(state).tell(REFUSAL);
@@ -132,6 +163,10 @@ public final class Breaker {
       adders.set(adders.get(), adding);
     }
     adders.foldIfOver(1);
+  }
+
+  public boolean hasListeners() {
+    return !listening.isEmpty();
   }
 
   /** Notes that the running code will tell this event's listeners. */

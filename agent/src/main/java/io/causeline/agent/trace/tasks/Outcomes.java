@@ -73,6 +73,7 @@ public final class Outcomes {
     return future instanceof Noted own ? own.causelineOutcome() : getBeside(future);
   }
 
+  @ForceInline
   public static Noted noted(Object future) {
     return future instanceof Noted own ? own : beside(future);
   }

@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.ThreadNames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
@@ -43,12 +46,30 @@ public final class Promises {
     return future instanceof Noted && !isComplete(future);
   }
 
+  /** For a future that only the framework reads, and whose result then has no past. */
+  @ForceInline
+  public static void leaveUnnoted(Noted future) {
+    future.causelineMadeBy(Tasks.BY_A_LIBRARY);
+  }
+
+  @ForceInline
+  public static boolean isUnnoted(Noted future) {
+    return future.causelineMaker() == Tasks.BY_A_LIBRARY;
+  }
+
   /** Notes that the running code is about to complete a promise. */
   public static void complete(Noted promise, Object result) {
     if ((promise.causelineOutcome() instanceof MergedFuture merge && merge.waits())
         || isComplete(promise)) {
       return;
+    } else if (Lane.isInSilentRelay()) {
+      note(promise, Frames.withLane().pastlessCompletion(ThreadNames.current()));
+    } else {
+      completeInFrame(promise, result);
     }
+  }
+
+  private static void completeInFrame(Noted promise, Object result) {
     Frame frame = Frames.current().top();
     frame.continuation.beforeCompleting(promise);
     Object from = frame.resultFrom();

@@ -83,7 +83,15 @@ public final class Tasks {
   }
 
   /** Notes that a task is given to a thread pool. */
+  @DontInline
   public static void give(Object pool, Object task) {
+    if (!isLibrarys(task)) {
+      giveOther(pool, task);
+    }
+  }
+
+  @DontInline
+  private static void giveOther(Object pool, Object task) {
     SetUp setUp = setUp(task);
     if (setUp == null) {
       // Noted too, to tell it from a task that reaches the pool's queue unseen.
@@ -129,7 +137,7 @@ public final class Tasks {
     return isApplications(task) ? QueuedRuns.take(pool, task) : null;
   }
 
-  /** Begins a thread pool's next task, which lasts until {@link #endPooled}. */
+  /** Begins a thread pool's next task, which lasts until {@link #awaitPooled}. */
   public static void beginPooled(Object pool, Object task) {
     if (originOfTask(task) == Origin.MAILBOX) {
       // An actor's steps are no tasks.
@@ -155,9 +163,13 @@ public final class Tasks {
     }
   }
 
-  /** Ends whatever the pool's thread was running. */
-  public static void endPooled() {
-    Frames.current().startAfresh();
+  /** Ends whatever the pool's thread was running. The pool accounts for the task that it takes. */
+  @DontInline
+  public static Frames awaitPooled() {
+    Frames stack = Frames.current();
+    stack.startAfresh();
+    stack.accounting++;
+    return stack;
   }
 
   /** Notes that a task is given to a fork-join pool, or with null to the thread's own. */
@@ -291,6 +303,11 @@ public final class Tasks {
 
   /** Null if the task is a library's own, or its giver has no past. */
   public static @Nullable SetUp setUp(Object task) {
+    return isLibrarys(task) ? null : setUpOther(task);
+  }
+
+  @DontInline
+  private static @Nullable SetUp setUpOther(Object task) {
     boolean mayHavePast = !Frames.isThreadIdle() && isApplications(task);
     return orUnknown(mayHavePast ? SetUp.unlessPastless(BuiltIn.TASK) : null, task);
   }
@@ -315,6 +332,12 @@ public final class Tasks {
     return origin == Origin.APPLICATION
         || origin == Origin.ADAPTER
         || (origin == Origin.FRAMEWORK && Authors.isApplication(task));
+  }
+
+  @DontInline
+  private static boolean isLibrarys(Object task) {
+    Origin origin = originOfTask(task);
+    return origin == Origin.LIBRARY || origin == Origin.MAILBOX;
   }
 
   private static Origin originOfTask(Object task) {

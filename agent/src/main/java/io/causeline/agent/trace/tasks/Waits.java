@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.agent.streams.StreamActor;
 import io.causeline.agent.streams.StreamStage;
 import io.causeline.agent.trace.Node;
@@ -22,6 +23,7 @@ public final class Waits {
   private Waits() {}
 
   /** Notes that the running code has made a future, whose completion may then cause its sends. */
+  @ForceInline
   public static void made(Object future) {
     Outcomes.noted(future).causelineMadeBy(Lane.currentTurn());
   }
