@@ -553,12 +553,8 @@ public final class RecordWriter {
   /** Reads the clock only for a stamp that is well beyond what the sender last saw. */
   @ForceInline
   private static boolean isFarAhead(Registration node, long sentAt) {
-    return sentAt > node.clock().notEarlierThan() + AHEAD_MAX_MICROS && isFarAheadNow(node, sentAt);
-  }
-
-  @DontInline
-  private static boolean isFarAheadNow(Registration node, long sentAt) {
-    return sentAt > node.clock().now() + AHEAD_MAX_MICROS;
+    return sentAt > node.clock().notEarlierThan() + AHEAD_MAX_MICROS
+        && sentAt > node.clock().now() + AHEAD_MAX_MICROS;
   }
 
   @DontInline

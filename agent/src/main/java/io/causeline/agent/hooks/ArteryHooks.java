@@ -120,13 +120,12 @@ public final class ArteryHooks {
     }
   }
 
-  /** A stream starts in no actor's frame only if that actor is quiet, as Artery's are. */
+  /** What a connection tells one of Artery's stages is only bytes. */
   @Hook(in = "stream.impl.io.TcpConnectionStage$TcpStreamLogic", method = "preStart")
   public static final class OpenSocket {
     @OnMethodExit
     public static void exit(@This Object stage) {
-      TracedActor running = Lane.runningTraced();
-      if (running == null ? Frames.current().depth == 0 : running.quiet) {
+      if (Lane.isInQuietActor()) {
         ((Quiet) Reflect.call(stage, "stageActor", "ref")).causelineQuiet(true);
       }
     }

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
@@ -95,6 +96,9 @@ public final class LifecycleHooks {
       TracedActor traced = frame.traced();
       if (traced != null && !Framework.nameOf(actor.getClass()).equals(TypedActor.ADAPTER)) {
         traced.identify(actor.getClass());
+        if (traced.quiet && actor instanceof Quiet stream) {
+          stream.causelineQuiet(true);
+        }
         Arrivals.identified(frame, traced);
       }
     }

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import java.util.Objects;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.actors.SpawnAttempt;
 import io.causeline.agent.trace.tasks.Breaker;
@@ -69,8 +70,8 @@ public final class RefusalHooks {
       arity = 2)
   public static final class CallThroughBreaker {
     @OnMethodEnter
-    public static void enter(@This Object state) {
-      Breaker.called(state);
+    public static void enter(@This Object state, @FieldValue("$outer") Holder breaker) {
+      ((Breaker) Objects.requireNonNull(breaker.causelineHeld())).called(state);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.causeline.agent.http;
 
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.streams.StreamActor;
 import io.causeline.agent.streams.StreamPart;
 import io.causeline.agent.trace.Holder;
@@ -76,7 +79,14 @@ public final class BodyHooks {
   public static final class RunShell {
     @OnMethodEnter
     public static @Nullable Frame enter(@This Holder shell, @MethodName String method) {
-      // Only the actors of streams that are not followed, such as Artery's, run in no frame.
+      return ((Quiet) shell).causelineQuiet() ? null : begin(shell, method);
+    }
+
+    @DontInline
+    private static @Nullable Frame begin(Holder shell, String method) {
+      if (method.equals("init") && Lane.isInQuietActor()) {
+        ((Quiet) shell).causelineQuiet(true);
+      }
       if (Frames.isThreadIdle()) {
         return null;
       }

@@ -1,5 +1,6 @@
 package io.causeline.agent.streams;
 
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
@@ -252,9 +253,8 @@ public final class StreamHooks {
   @Hook(in = "stream.impl.fusing.ActorGraphInterpreter", method = "enqueueToShortCircuit")
   public static final class ShortCircuit {
     @OnMethodEnter
-    public static void enter(@Argument(0) Object event) {
-      // Only the actors of streams that are not followed, such as Artery's, run in no frame.
-      if (Frames.isThreadIdle() || ServedConnection.passBetweenParts(event)) {
+    public static void enter(@This Quiet actor, @Argument(0) Object event) {
+      if (actor.causelineQuiet() || Frames.isThreadIdle() || ServedConnection.passBetweenParts(event)) {
         return;
       }
       HandOvers.giveUnlessInStep(event);

@@ -89,7 +89,11 @@ enum Graft {
       "persistence.typed.state.internal.Persist"),
   FRAME_BUFFER(FrameBuffer.class, "remote.artery.EnvelopeBuffer"),
   ACTOR(ActorHolder.class, "actor.ActorCell"),
-  QUIET(Quiet.class, "actor.FunctionRef"),
+  QUIET(
+      Quiet.class,
+      "actor.FunctionRef",
+      "stream.impl.fusing.ActorGraphInterpreter",
+      "stream.impl.fusing.GraphInterpreterShell"),
   HOLDER(
       Holder.class,
       "java.util.concurrent.ForkJoinWorkerThread",

@@ -219,7 +219,11 @@ public final class Ring {
     Direct.set(memory, address, at + PAYLOAD + 1, words[1]);
     Direct.set(memory, address, at + PAYLOAD + 2, words[2]);
     if (payload.at > INLINE_WORDS) {
-      writeOverflow(position, words, overflowOf(payload));
+      // Most records that overflow do so by one word.
+      Direct.set(memory, address, overflowAt(position, 0, capacity), words[INLINE_WORDS]);
+      if (overflowOf(payload) > 1) {
+        writeRestOfOverflow(position, words, overflowOf(payload));
+      }
       header |= (long) overflowOf(payload) << OVERFLOW_SHIFT;
     }
     return header;
@@ -255,8 +259,8 @@ public final class Ring {
   }
 
   @DontInline
-  private void writeOverflow(long position, long[] words, int count) {
-    for (int word = 0; word < count; word++) {
+  private void writeRestOfOverflow(long position, long[] words, int count) {
+    for (int word = 1; word < count; word++) {
       Direct.set(memory, address, overflowAt(position, word, capacity), words[INLINE_WORDS + word]);
     }
   }

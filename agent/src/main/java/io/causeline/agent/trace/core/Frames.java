@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.tasks.Employer;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.OwnCarrier;
@@ -72,6 +73,9 @@ public final class Frames extends PersistenceLane {
 
   /** Null unless the task that it runs is one of an executor that has no other thread. */
   public @Nullable OneThread oneThread;
+
+  /** Null unless it is a thread pool's, and has run a task. */
+  public @Nullable Employer employer;
 
   /** False if none of its frames has had {@link Doubts} to settle since its task began. */
   public boolean hasDoubted;
@@ -278,8 +282,11 @@ public final class Frames extends PersistenceLane {
   /** Ends a pool's task. The next one does not come after it. */
   @ForceInline
   public void startAfresh() {
-    if (isIdle() && pool == null && oneThread == null) {
+    if (isIdle() && pool == null) {
       inTask = false;
+      if (oneThread != null) {
+        oneThread = null;
+      }
     } else {
       endTask();
     }

@@ -210,6 +210,12 @@ public abstract class Lane extends OpenStep {
         : (lane.state & TRANSPORT) == 0 ? lane.traced : null;
   }
 
+  /** For code that only an actor runs. Once it has started, a quiet one runs in no frame. */
+  public static boolean isInQuietActor() {
+    TracedActor running = runningTraced();
+    return running != null ? running.quiet : Frames.current().depth == 0;
+  }
+
   /** The message that a running relay has in hand, in its wrappers. */
   @DontInline
   public static @Nullable Object relayed() {

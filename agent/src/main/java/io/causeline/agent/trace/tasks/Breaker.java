@@ -107,9 +107,9 @@ public final class Breaker {
     return (Breaker) requireNonNull(((Holder) Reflect.call(state, "$outer")).causelineHeld());
   }
 
-  /** Notes a call through a breaker that is in this state. */
-  public static void called(Object state) {
-    JournalRoute.noteCall(of(state).ofJournal);
+  /** Notes a call through this breaker, which is in that state. */
+  public void called(Object state) {
+    JournalRoute.noteCall(ofJournal);
     if (!Lane.isInSilentRelay()) {
       foundForCall(state);
     }

@@ -65,14 +65,13 @@ public final class OneThread {
     return FACTORIES.contains(type) || Framework.startsWithAny(type.getName(), BETWEEN);
   }
 
-  /** Null unless the pool has one thread at most. */
-  static @Nullable OneThread ofPool(ThreadPoolExecutor pool) {
-    boolean isLimited = pool.getMaximumPoolSize() == 1;
-    if (!isLimited && pool.getCorePoolSize() != 1) {
-      return null;
-    }
-    OneThread known = BY_EXECUTOR.get(pool);
-    return known != null && (isLimited || known.hasEndlessQueue) ? known : null;
+  static @Nullable OneThread of(Object pool) {
+    return BY_EXECUTOR.get(pool);
+  }
+
+  /** Whether its pool has one thread at most, as it is set now. */
+  boolean isAlone(ThreadPoolExecutor pool) {
+    return pool.getMaximumPoolSize() == 1 || (pool.getCorePoolSize() == 1 && hasEndlessQueue);
   }
 
   /** That of the running thread, which is a {@code java.util.Timer}'s. */

@@ -150,12 +150,17 @@ public final class Tasks {
   @DontInline
   private static void beginPooledTask(Object pool, Object task) {
     SetUp setUp = takeBack(pool, task);
-    Frames.withLane().followsCallback =
+    Frames stack = Frames.withLane();
+    if (stack.employer == null) {
+      stack.employer = new Employer(PoolEnds.isApplications(pool), OneThread.of(pool));
+    }
+    stack.followsCallback =
         setUp == null
-            && PoolEnds.isApplications(pool)
+            && stack.employer.isApplications()
             && (task instanceof Callback || task instanceof AsynchronousCompletionTask);
-    OneThread executor = OneThread.ofPool((ThreadPoolExecutor) pool);
-    Frames.withLane().oneThread = executor;
+    OneThread tasks = stack.employer.tasks();
+    OneThread executor = tasks != null && tasks.isAlone((ThreadPoolExecutor) pool) ? tasks : null;
+    stack.oneThread = executor;
     if (setUp != null) {
       Continuation.beginTask(setUp, task);
     } else if (executor != null) {
