@@ -22,6 +22,7 @@ object OrderApp {
     new ThreadScenes(shared).playAll()
     new InlineScenes(shared).playAll()
     new PartScenes(shared).playAll()
+    new MailboxScenes(shared).playAll()
     new StashScenes(shared).playAll()
     new RouterScenes(shared).playAll()
     if (!Scene.skips("persistence")) new RetentionScenes(shared).playAll()

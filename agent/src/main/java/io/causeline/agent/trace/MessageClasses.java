@@ -290,8 +290,8 @@ public final class MessageClasses {
   /** Whether a thread with no past gives this no record and no past, as to a journal's reply. */
   @SuppressWarnings("EnumOrdinal")
   public static boolean isPastlessReply(Object message) {
-    int flags = KIND_MASK | HOLDS | CARRIER | REQUEST | COMMON;
-    return (factsAbout(message) & flags) == Kind.INTERNAL.ordinal();
+    int flags = KIND_MASK | PLUMBING | HOLDS | CARRIER | REQUEST | COMMON;
+    return (factsAbout(message) & flags) == (Kind.INTERNAL.ordinal() | PLUMBING);
   }
 
   /** Whether a journal says by this that it has not made a write. */

@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.recorder.shipper.Sender;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
@@ -40,6 +41,9 @@ public final class Weaver implements ClassFileTransformer {
   private final Set<String> seen = ConcurrentHashMap.newKeySet();
 
   private @Nullable Instrumentation jvm;
+
+  /** That of the class path, unless the application has a loader of its own for it. */
+  private volatile @Nullable Release rehearsed;
 
   public Weaver(List<Site> sites) {
     targetsFor(ClosedLoaders.OWNER.replace('/', '.'));
@@ -105,6 +109,7 @@ public final class Weaver implements ClassFileTransformer {
     var unusedLibrary = JoiningLibrary.of(null, "");
     jvm = instrumentation;
     instrumentation.addTransformer(this);
+    rehearse();
     if (!loaded.isEmpty()) {
       instrumentation.addTransformer(forLoaded(loaded), true);
       instrumentation.retransformClasses(loaded.toArray(Class<?>[]::new));
@@ -119,6 +124,17 @@ public final class Weaver implements ClassFileTransformer {
             ForkJoinWorkerThread.class,
             LinkedBlockingDeque.class,
             ScheduledThreadPoolExecutor.class);
+  }
+
+  /** Call it once this transformer is in place, since the thread may load a hooked class. */
+  private void rehearse() {
+    ClassLoader classPath = ClassLoader.getSystemClassLoader();
+    if (classPath.getClass().getClassLoader() == null
+        && Runtime.getRuntime().availableProcessors() > 1) {
+      Release release = new Release(classPath);
+      rehearsed = release;
+      Sender.daemon(() -> release.rehearse(targets.values()), "causeline-weaver").start();
+    }
   }
 
   @Override
@@ -198,7 +214,8 @@ public final class Weaver implements ClassFileTransformer {
                 old -> old == null ? new ConcurrentHashMap<>() : old));
     Boolean fits = known.get(artifact);
     if (fits == null) {
-      fits = check(new Release(loader), artifact);
+      Release begun = artifact == Artifact.FRAMEWORK ? rehearsed : null;
+      fits = check(begun != null && begun.isOf(loader) ? begun : new Release(loader), artifact);
       known.put(artifact, fits);
     }
     return fits;

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import org.apache.pekko.actor.PoisonPill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.agent.trace.Carrier;
@@ -188,6 +189,9 @@ class LaneTest {
         if (mail.isEmpty()) {
           tell(newMessage());
         }
+        if (random.nextInt(20) == 0) {
+          tellFromNowhere();
+        }
         Actor actor = actors.get(random.nextInt(actors.size()));
         receive(
             actor,
@@ -332,6 +336,16 @@ class LaneTest {
       }
       note(out);
       mail.add(out);
+    }
+
+    /** As a quiet actor does, or a thread that may have a past. */
+    private void tellFromNowhere() {
+      if (random.nextBoolean()) {
+        Frames.current().startAfresh();
+      }
+      int letters = mail.size();
+      tell(List.of(confirmation().message, PoisonPill.getInstance(), Done.done()).get(random.nextInt(3)));
+      mail.remove(letters);
     }
 
     private void tellOtherNode(Object message) {
