@@ -11,6 +11,13 @@ public final class Yielding {
 
   private long until = System.nanoTime();
 
+  /** At idle priority Linux takes the core away by itself. */
+  private volatile boolean isNeedless;
+
+  public void setNeedless(boolean needless) {
+    isNeedless = needless;
+  }
+
   /**
    * Called when the sender wakes from a sleep that began at this time. The short sleep for a ping's
    * answer, which comes between making a batch and sending it, neither renews patience nor ends it.
@@ -23,10 +30,9 @@ public final class Yielding {
     yieldCore();
   }
 
-  @SuppressWarnings("ThreadPriorityCheck")
-  public // Nothing but latency depends on it.
-  void yieldCore() {
-    if (System.nanoTime() - until < 0) {
+  @SuppressWarnings("ThreadPriorityCheck") // Nothing but latency depends on it.
+  public void yieldCore() {
+    if (!isNeedless && System.nanoTime() - until < 0) {
       Thread.yield();
     }
   }

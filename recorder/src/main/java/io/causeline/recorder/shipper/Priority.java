@@ -49,6 +49,10 @@ public final class Priority {
     }
   }
 
+  public synchronized boolean isLow() {
+    return low;
+  }
+
   /** Raises the sender for good, since an exit waits for its last records only briefly. */
   public synchronized void end(long now) {
     ended = true;

@@ -176,6 +176,11 @@ public final class Sender implements AutoCloseable {
     return Duration.ofNanos(System.nanoTime() - dueAt);
   }
 
+  /** Says whether the thread has idle priority. */
+  void noteIdleClass(boolean idle) {
+    yielding.setNeedless(idle);
+  }
+
   /** Closes the recorder of one node in the background. */
   public void beginClosing(int nodeId, Duration limit) {
     nodes.stream()

@@ -187,6 +187,7 @@ public final class Shipper {
       boolean behind =
           sender.overdue().compareTo(OVERDUE_MAX) > 0 || Ring.fullness(segment) > FULLNESS_MAX;
       priority.adjust(System.nanoTime(), behind);
+      sender.noteIdleClass(priority.isLow());
       node.awaitEnd(System.nanoTime() + CHECK_EVERY.toNanos());
     }
     if (alone.get()) {
