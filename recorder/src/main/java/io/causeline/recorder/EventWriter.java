@@ -67,9 +67,7 @@ public abstract class EventWriter {
     try (InputStream template = EventWriter.class.getResourceAsStream("GeneratedWriter.class")) {
       byte[] code = Objects.requireNonNull(template).readAllBytes();
       Class<?> copy =
-          MethodHandles.lookup()
-              .defineHiddenClassWithClassData(code, recipe, true)
-              .lookupClass();
+          MethodHandles.lookup().defineHiddenClassWithClassData(code, recipe, true).lookupClass();
       return (EventWriter) copy.getDeclaredConstructor().newInstance();
     } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {
       return this;

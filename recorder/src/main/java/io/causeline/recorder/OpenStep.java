@@ -181,7 +181,8 @@ public abstract class OpenStep {
         switch (kind) {
           case STEP -> role.receive(message);
           case SEND -> role.send(message);
-          default -> message instanceof BuiltIn ? role.aside(message) : role.mark(Mark.WRITING, true);
+          default ->
+              message instanceof BuiltIn ? role.aside(message) : role.mark(Mark.WRITING, true);
         };
     // A full ring would make a rule's method run twice.
     if (reading.callsMethod) {

@@ -1,8 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.jit.Stable;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.Reading;
@@ -13,6 +10,7 @@ import io.causeline.recorder.fields.Snapshot;
 import io.causeline.recorder.fields.UnrecordedEvents;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Losses;
@@ -31,7 +29,9 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.TypeNames;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

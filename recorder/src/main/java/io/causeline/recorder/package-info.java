@@ -5,8 +5,8 @@
  * <p>A record goes this way. {@code Recorder} keeps what a thread is doing in its {@code Context},
  * and what an actor has done in its {@code ActorState}. {@code RecordWriter} asks the package
  * {@code fields} what the rules need of an event, and writes that to the {@code ring}. The package
- * {@code shipper} drains the ring into batches, and sends them. {@code EventWriter} is a quicker way
- * to the same bytes, for a usual step and its sends.
+ * {@code shipper} drains the ring into batches, and sends them. {@code EventWriter} is a quicker
+ * way to the same bytes, for a usual step and its sends.
  *
  * <p>Everything up to the ring runs on the application's threads. Shipping runs in another process,
  * the {@code Shipper}, which {@code ShipperKeeper} keeps alive. Tests and the simulator run it in

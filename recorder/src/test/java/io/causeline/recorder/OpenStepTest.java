@@ -1,24 +1,24 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.fields.RoleReader;
-import io.causeline.wire.RecordKind;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.MemoryNode;
+import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Plays random steps on the general path, by shared and generated writers, and changing. */
@@ -209,7 +209,9 @@ class OpenStepTest {
         recorder.mark(context);
       }
       output.add(
-          isShort ? stepId() + " " + stepBits(actor) : context.stampId() + " " + context.stampBits());
+          isShort
+              ? stepId() + " " + stepBits(actor)
+              : context.stampId() + " " + context.stampBits());
     }
 
     private boolean staysShort() {

@@ -1,15 +1,12 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.Advice.Enter;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.actors.TracedActor;
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.remoting.FrameBuffer;
@@ -17,6 +14,7 @@ import io.causeline.agent.trace.remoting.Links;
 import io.causeline.agent.trace.remoting.Peer;
 import io.causeline.agent.trace.remoting.StampEntry;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
@@ -9,6 +8,7 @@ import io.causeline.agent.trace.actors.Arrivals;
 import io.causeline.agent.trace.actors.Deaths;
 import io.causeline.agent.trace.actors.Ending;
 import io.causeline.agent.trace.actors.EntityStarts;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.actors.Routing;
 import io.causeline.agent.trace.actors.Spawns;
 import io.causeline.agent.trace.actors.TracedActor;

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Parcel;
@@ -11,6 +10,7 @@ import io.causeline.agent.trace.actors.DeadLetters;
 import io.causeline.agent.trace.actors.HandlerEvents;
 import io.causeline.agent.trace.actors.Misses;
 import io.causeline.agent.trace.actors.Omissions;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
@@ -63,7 +63,8 @@ public final class MessageHooks {
   @Hook(in = "actor.ActorCell", method = "invoke", probed = Probed.CLASSIC)
   public static final class Receive {
     @OnMethodEnter
-    public static @Nullable Object enter(@This ActorHolder actorCell, @Argument(0) Parcel envelope) {
+    public static @Nullable Object enter(
+        @This ActorHolder actorCell, @Argument(0) Parcel envelope) {
       return actorCell.causelineQuiet() ? null : Lane.receive(actorCell, envelope);
     }
 
@@ -129,8 +130,7 @@ public final class MessageHooks {
   @Hook(in = "actor.FunctionRef", method = "$bang")
   public static final class TellFunction extends Leaves {
     @OnMethodEnter
-    public static @Nullable Frame enter(
-        @This Quiet target, @Argument(0) @Nullable Object message) {
+    public static @Nullable Frame enter(@This Quiet target, @Argument(0) @Nullable Object message) {
       return target.causelineQuiet() ? null : Tell.enter(target, message);
     }
   }

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import java.util.Objects;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.actors.SpawnAttempt;
 import io.causeline.agent.trace.tasks.Breaker;
@@ -15,6 +14,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Calls that the framework may refuse for what another has done: spawns and circuit breakers. */

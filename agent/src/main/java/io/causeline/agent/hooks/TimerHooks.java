@@ -1,8 +1,8 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.actors.JournalRoute;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.actors.ActorHolder;
+import io.causeline.agent.trace.actors.JournalRoute;
 import io.causeline.agent.trace.core.Activation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
@@ -40,7 +40,9 @@ public final class TimerHooks {
     @OnMethodEnter(replacesArgument = 1)
     public static @Nullable Runnable enter(
         @Argument(1) @Nullable Runnable task, @Argument(2) @Nullable Object executor) {
-      return task == null || executor == null || JournalRoute.takesTimer() ? null : Timers.schedule(task, executor);
+      return task == null || executor == null || JournalRoute.takesTimer()
+          ? null
+          : Timers.schedule(task, executor);
     }
   }
 

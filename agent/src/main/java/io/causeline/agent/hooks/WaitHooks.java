@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.recorder.jit.ForceInline;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.tasks.Parts;
 import io.causeline.agent.trace.tasks.Promises;
@@ -17,6 +16,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import io.causeline.recorder.jit.ForceInline;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;

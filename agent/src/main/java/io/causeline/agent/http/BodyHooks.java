@@ -1,14 +1,13 @@
 package io.causeline.agent.http;
 
-import io.causeline.agent.trace.core.Lane;
-import io.causeline.recorder.jit.DontInline;
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.streams.StreamActor;
 import io.causeline.agent.streams.StreamPart;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.services.Library;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -19,6 +18,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.jit.DontInline;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a response's stream from its route into its connection; see {@link ServedConnection}. */

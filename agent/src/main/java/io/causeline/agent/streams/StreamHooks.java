@@ -1,10 +1,10 @@
 package io.causeline.agent.streams;
 
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.HandOvers;
@@ -254,7 +254,9 @@ public final class StreamHooks {
   public static final class ShortCircuit {
     @OnMethodEnter
     public static void enter(@This Quiet actor, @Argument(0) Object event) {
-      if (actor.causelineQuiet() || Frames.isThreadIdle() || ServedConnection.passBetweenParts(event)) {
+      if (actor.causelineQuiet()
+          || Frames.isThreadIdle()
+          || ServedConnection.passBetweenParts(event)) {
         return;
       }
       HandOvers.giveUnlessInStep(event);

@@ -48,7 +48,8 @@ final class ClassWeaver extends ClassVisitor {
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     cv = writer;
     // Java's serialization must take the class for the same as in a JVM with no agent.
-    ClassVisitor first = gainsMethods(className.replace('/', '.'), grafts) ? new SerialVersionUIDAdder(this) : this;
+    ClassVisitor first =
+        gainsMethods(className.replace('/', '.'), grafts) ? new SerialVersionUIDAdder(this) : this;
     first = grafts.contains(Graft.STATUS_GETTER) ? new StatusGetter(first) : first;
     reader.accept(first, ClassReader.EXPAND_FRAMES);
     return writer.toByteArray();

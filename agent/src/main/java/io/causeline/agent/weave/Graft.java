@@ -1,6 +1,5 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.streams.StreamPart;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
@@ -8,6 +7,7 @@ import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.SeldomCarrier;
 import io.causeline.agent.trace.actors.ActorHolder;
+import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.actors.Stashed;
 import io.causeline.agent.trace.remoting.FrameBuffer;
 import io.causeline.agent.trace.tasks.Adapter;

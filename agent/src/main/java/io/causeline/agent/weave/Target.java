@@ -106,7 +106,8 @@ final class Target {
   boolean tryOut(ClassLoader loader, byte[] bytes, Predicate<String> has) {
     try {
       Trial known = trialOf(loader);
-      Trial trial = known != null && known.original() == bytes ? known : trial(loader, bytes, false);
+      Trial trial =
+          known != null && known.original() == bytes ? known : trial(loader, bytes, false);
       boolean fits = fits(trial, has);
       tried = fits ? new SoftReference<>(trial) : null;
       return fits;

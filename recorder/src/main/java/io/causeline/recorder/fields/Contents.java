@@ -1,8 +1,8 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.Privileged;
+import io.causeline.recorder.jit.ForceInline;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Direct;
-import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.Direct;
 import io.causeline.recorder.fields.ElementSources.Listing;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;

@@ -1,13 +1,13 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ActorState;
+import io.causeline.recorder.EventWriter;
 import io.causeline.recorder.JournalState;
 import io.causeline.recorder.Marked;
-import io.causeline.recorder.EventWriter;
 import io.causeline.recorder.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.wire.EventKind;
@@ -78,7 +78,8 @@ public final class Reading {
     headerBits =
         (long) role.appliedPlan.nextReading() << Ring.READING_SHIFT
             | (role.appliedPlan.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
-    layout = new Layout(role.role.nature() == Role.Nature.PERSISTENT, role.role.hasAncestry(), lists);
+    layout =
+        new Layout(role.role.nature() == Role.Nature.PERSISTENT, role.role.hasAncestry(), lists);
   }
 
   public static Reading withoutFields(RoleReader role, boolean watched, @Nullable Shape shape) {

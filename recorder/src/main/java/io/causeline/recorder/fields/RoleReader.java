@@ -1,11 +1,10 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.wire.RecordKind;
-import io.causeline.recorder.EventWriter;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.Direct;
+import io.causeline.recorder.EventWriter;
 import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.Marked;
 import io.causeline.recorder.Unfollowed;
@@ -14,6 +13,7 @@ import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import java.util.ArrayList;
@@ -173,7 +173,9 @@ public final class RoleReader implements LastingClasses.Holder {
     int word = Direct.classWordToKeep(message);
     int at = placeOf(word, distance);
     if (byWord[at] == null
-        && !(message instanceof Marked || message instanceof Collected || message instanceof BuiltIn)
+        && !(message instanceof Marked
+            || message instanceof Collected
+            || message instanceof BuiltIn)
         && LastingClasses.mayBeHeld(message.getClass(), this)) {
       reading.type = message.getClass();
       reading.classWord = word;

@@ -27,7 +27,8 @@ public final class Unsafe {
   private static final MethodHandle PUT_LOOSE_INT =
       find("putIntUnaligned", void.class, Object.class, long.class, int.class);
   private static final MethodHandle COPY =
-      find("copyMemory", void.class, Object.class, long.class, Object.class, long.class, long.class);
+      find(
+          "copyMemory", void.class, Object.class, long.class, Object.class, long.class, long.class);
   private static final MethodHandle SWAP =
       find("compareAndSetLong", boolean.class, Object.class, long.class, long.class, long.class);
 

@@ -1,12 +1,12 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;

@@ -1,9 +1,9 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.jit.ForceInline;
-import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import java.util.function.LongSupplier;
 

@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.core.Lane;
-import io.causeline.recorder.jit.DontInline;
-import io.causeline.recorder.ClassBits;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.jit.DontInline;
 import java.util.List;
 
 /**
@@ -37,7 +37,9 @@ public final class Routing {
       ClassFacts.bits(
           type ->
               (routes(type) ? A_ROUTER : 0)
-                  | (PASSIVE.stream().anyMatch(name -> Framework.isA(type, name)) ? IS_PASSIVE : 0));
+                  | (PASSIVE.stream().anyMatch(name -> Framework.isA(type, name))
+                      ? IS_PASSIVE
+                      : 0));
 
   private Routing() {}
 

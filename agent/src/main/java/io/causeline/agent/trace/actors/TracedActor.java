@@ -483,7 +483,11 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
       OwnCode.add(type);
     }
     boolean persists = PERSISTENT.stream().anyMatch(name -> Framework.isA(type, name));
-    return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"), persists, Framework.isA(type, "persistence.journal.AsyncWriteJournal"));
+    return new Traits(
+        roleOf(type),
+        Framework.isA(type, "actor.StashSupport"),
+        persists,
+        Framework.isA(type, "persistence.journal.AsyncWriteJournal"));
   }
 
   private static Role roleOf(Class<?> type) {

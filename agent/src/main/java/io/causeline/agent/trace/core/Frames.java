@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.tasks.Employer;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.OwnCarrier;
@@ -8,6 +7,7 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.services.Queries;
 import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Discards;
+import io.causeline.agent.trace.tasks.Employer;
 import io.causeline.agent.trace.tasks.OneThread;
 import io.causeline.agent.trace.tasks.Pools;
 import io.causeline.agent.trace.tasks.Threads;

@@ -1,8 +1,5 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.actors.TracedActor;
-import io.causeline.agent.trace.core.Lane;
-import io.causeline.agent.trace.actors.JournalRoute;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.ClassFacts;
@@ -10,8 +7,11 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.actors.JournalRoute;
+import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;

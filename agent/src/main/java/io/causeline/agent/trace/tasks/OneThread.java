@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;

@@ -1,16 +1,16 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.core.BareRuns;
-import io.causeline.recorder.jit.ForceInline;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.actors.Authors;
+import io.causeline.agent.trace.core.BareRuns;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import java.util.List;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import java.util.concurrent.ForkJoinWorkerThread;

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.recorder.jit.ForceInline;
 import io.causeline.agent.streams.StreamActor;
 import io.causeline.agent.streams.StreamStage;
 import io.causeline.agent.trace.Node;
@@ -14,6 +13,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
 
 /**

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import org.apache.pekko.actor.PoisonPill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.agent.trace.Carrier;
@@ -32,6 +31,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.apache.pekko.Done;
+import org.apache.pekko.actor.PoisonPill;
 import org.apache.pekko.actor.typed.internal.AdaptMessage;
 import org.apache.pekko.cluster.ddata.Replicator;
 import org.apache.pekko.cluster.sharding.Shard;
@@ -209,7 +209,8 @@ class LaneTest {
         persist(in);
       } else if (in.message instanceof AdaptMessage) {
         usesLane();
-        Lane.deliver(random.nextBoolean() ? MessageClasses.unwrap(in.message) : newMessage(), false);
+        Lane.deliver(
+            random.nextBoolean() ? MessageClasses.unwrap(in.message) : newMessage(), false);
       }
       for (int acts = random.nextInt(4); acts > 0; acts--) {
         act(in.message);
@@ -344,7 +345,9 @@ class LaneTest {
         Frames.current().startAfresh();
       }
       int letters = mail.size();
-      tell(List.of(confirmation().message, PoisonPill.getInstance(), Done.done()).get(random.nextInt(3)));
+      tell(
+          List.of(confirmation().message, PoisonPill.getInstance(), Done.done())
+              .get(random.nextInt(3)));
       mail.remove(letters);
     }
 

@@ -1,13 +1,13 @@
 package io.causeline.recorder.shipper.link;
 
-import java.nio.file.Files;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Credentials that are read again for new connections, so that a renewed certificate is used. */
