@@ -41,7 +41,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a violation's report from the records that show it. */
+/**
+ * Makes a violation's report from the records that show it: picks the matches to name, and has
+ * their chains and the trigger's fetched. The verdict is already made, and nothing here changes it.
+ * If a record that the report cannot do without is gone, there is no report, and {@link #lack} is
+ * the reason of the gap that takes its place.
+ */
 final class Evidence {
   private static final int MATCHES_SHOWN = 3;
 

@@ -13,7 +13,12 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** Proves that one cell leads to another, from what the cells hold. False means not shown. */
+/**
+ * Proves that one cell leads to another, from what the cells hold and with no question. Each {@link
+ * Cell} names its nearest cause among its key's events, the senders on the way, and a send its
+ * first receive. Those are real links, so true is a proof. False means only that they do not show
+ * it, and a search must decide.
+ */
 final class Witnesses {
   /** A walk goes on for so many parents, though it has passed the first event by the clocks. */
   private static final int PARENTS_ASSURED = 64;

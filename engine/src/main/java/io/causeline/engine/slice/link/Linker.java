@@ -42,7 +42,15 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one sealed slice at a time. One thread uses it. */
+/**
+ * Turns one sealed slice at a time into a {@link Linked}: a cell for each event that a rule names,
+ * an index for later questions, and an outline of what every partition must know, such as losses.
+ * One thread uses it.
+ *
+ * <p>It decodes and scans each piece while that is in the cache, and completes the cells' witnesses
+ * once all pieces are read. A piece that cannot be decoded is announced as a loss, so a missing
+ * record is never taken for an event that did not happen.
+ */
 public final class Linker {
   private final Decoder decoder;
   private final Plan noRules = new Plan();
