@@ -317,7 +317,7 @@ final class Pass {
     LongLinkedOpenHashSet woken = wake(delivery);
     ByteReader in = delivery.cellsOf(scope.partition);
     int receiveWords = worker.read(in);
-    setFirstReceives(worker.words, receiveWords / 4);
+    setFirstReceives(worker.words, receiveWords / 4, worker.visit.row);
     int cellWords = worker.group(in, delivery.renumbering());
     worker.visit.historiesAhead.read(worker.words, cellWords, scope.ended);
     addNews(worker, woken);
@@ -333,22 +333,23 @@ final class Pass {
         node -> Math.min(roster.endedAt(node), scope.coverage.cutOffAt(node)));
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
-    for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {
+    Row row = worker.visit.row;
+    for (LongArrayList due = rows.pollDue(row); due != null; due = rows.pollDue(row)) {
       visitAll(worker, due.toLongArray(), 0, true);
     }
     if (outOfRoom || rows.arena().bytesHeld() > config.partitionBytesMax) {
       forgetOlderHalf(worker);
     } else if (rows.arena().isMostlyFree()) {
-      rows.compact(worker.visit.row);
+      rows.compact(row);
     }
   }
 
   /** Each is a key, its send, and the receive's record and actor. */
-  private void setFirstReceives(long[] words, int count) {
+  private void setFirstReceives(long[] words, int count, Row row) {
     long[] keys = new long[count];
     Arrays.setAll(keys, at -> words[4 * at]);
     for (int at = 0; at < count; at++) {
-      rows.readAhead(keys, at, count);
+      rows.readAhead(keys, at, count, row);
       rows.setFirstReceive(keys[at], words[4 * at + 1], words[4 * at + 2], words[4 * at + 3]);
     }
   }
@@ -371,19 +372,19 @@ final class Pass {
   }
 
   private void addNews(Worker worker, LongSet woken) {
+    rows.forEach(
+        worker.keys, worker.keyCount, worker.visit.row, group -> addNews(worker, group, woken));
+  }
+
+  private void addNews(Worker worker, int group, LongSet woken) {
     Row row = worker.visit.row;
-    for (int group = 0; group < worker.keyCount; group++) {
-      rows.readAhead(worker.keys, group, worker.keyCount);
-      long key = worker.keys[group];
-      rows.load(key, row);
-      for (int cell = worker.firsts[group]; cell != 0; cell = worker.nexts[cell]) {
-        row.append(worker.words, cell);
-      }
-      // After a restore no key is watched yet, and one that waits would take this slice for quiet.
-      boolean mayHaveStepped =
-          (!woken.isEmpty() && woken.remove(key)) || (sweepReasons & Visit.STEPS) != 0;
-      judge(worker, moment, mayHaveStepped ? Visit.STEPS : 0);
+    for (int cell = worker.firsts[group]; cell != 0; cell = worker.nexts[cell]) {
+      row.append(worker.words, cell);
     }
+    // After a restore no key is watched yet, and one that waits would take this slice for quiet.
+    boolean mayHaveStepped =
+        (!woken.isEmpty() && woken.remove(row.key)) || (sweepReasons & Visit.STEPS) != 0;
+    judge(worker, moment, mayHaveStepped ? Visit.STEPS : 0);
   }
 
   private void sweep(Worker worker, LongSet woken) {
@@ -411,7 +412,7 @@ final class Pass {
 
   private void visitAll(Worker worker, long[] keys, int reasons, boolean onlyIfDue) {
     for (int at = 0; at < keys.length; at++) {
-      rows.readAhead(keys, at, keys.length);
+      rows.readAhead(keys, at, keys.length, worker.visit.row);
       if (!onlyIfDue || rows.isDue(keys[at])) {
         rows.load(keys[at], worker.visit.row);
         judge(worker, moment, reasons);

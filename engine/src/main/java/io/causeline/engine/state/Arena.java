@@ -140,6 +140,18 @@ public final class Arena {
     return NONE;
   }
 
+  /** Reads what says where blocks lie and which are free, so that those cache misses overlap. */
+  long warm() {
+    long sum = 0;
+    for (LongBuffer each : chunks) {
+      sum += each.limit();
+    }
+    for (IntArrayList blocks : free) {
+      sum += blocks.isEmpty() ? 0 : blocks.topInt();
+    }
+    return sum;
+  }
+
   long get(int address) {
     return chunks[address >>> OFFSET_BITS].get(address & OFFSET_MASK);
   }
@@ -152,7 +164,7 @@ public final class Arena {
     chunks[address >>> OFFSET_BITS].get(address & OFFSET_MASK, into, 0, words);
   }
 
-  void write(int address, long[] from, int words) {
-    chunks[address >>> OFFSET_BITS].put(address & OFFSET_MASK, from, 0, words);
+  void write(int address, long[] from, int start, int words) {
+    chunks[address >>> OFFSET_BITS].put(address & OFFSET_MASK, from, start, words);
   }
 }

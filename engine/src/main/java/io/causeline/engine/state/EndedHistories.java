@@ -42,14 +42,20 @@ public final class EndedHistories {
 
   @SuppressWarnings("serial") // It is never serialised.
   private static final class Codes extends LongOpenHashSet {
+    /** A look-up seldom passes more places, which may reach into a second cache line. */
+    private static final int USUAL_RUN = 7;
+
     /** It keeps the compiler from dropping the reads. */
     @SuppressWarnings("unused")
     long warmth;
 
     void warm(long[] codes, int count) {
+      long read = 0;
       for (int at = 0; at < count; at++) {
-        warmth += key[(int) HashCommon.mix(codes[at]) & mask];
+        int place = (int) HashCommon.mix(codes[at]);
+        read += key[place & mask] + key[(place + USUAL_RUN) & mask];
       }
+      warmth += read;
     }
   }
 

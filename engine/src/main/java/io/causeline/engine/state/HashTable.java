@@ -8,22 +8,24 @@ import it.unimi.dsi.fastutil.HashCommon;
  */
 final class HashTable {
   private static final int PLACES_MIN = 16;
+  private static final int WORDS_OF_LINE = 8;
 
   /** A key and then its value, for each place. At most three quarters of them are taken. */
   private long[] words = new long[2 * PLACES_MIN];
 
   private int size;
 
-  /** It keeps the compiler from dropping the reads of {@link #warm}. */
-  long warmth;
-
   int size() {
     return size;
   }
 
-  /** Reads a key's first place. With no branch, the misses of several calls overlap. */
-  void warm(long key) {
-    warmth += words[home(key) + 1];
+  /**
+   * Reads the line of a key's first place, and the next, into which many look-ups run. With no
+   * branch, the misses of several calls overlap.
+   */
+  long warm(long key) {
+    int at = home(key);
+    return words[at] + words[(at + WORDS_OF_LINE) & (words.length - 1)];
   }
 
   long get(long key) {

@@ -51,7 +51,7 @@ public final class KeptBytes {
         return;
       }
       in.words(words, 0, BLOCK_WORDS);
-      room.write(block, words, BLOCK_WORDS);
+      room.write(block, words, 0, BLOCK_WORDS);
       blocks.add(block);
     }
     memory.lentTo(this);

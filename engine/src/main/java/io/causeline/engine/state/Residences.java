@@ -42,6 +42,9 @@ public final class Residences {
 
   private boolean tracksChanges;
 
+  /** It keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
   /** Says how far apart two nodes' clocks can be. */
   public interface Skews {
     long between(int node, int other);
@@ -53,15 +56,21 @@ public final class Residences {
     if (hasForgotten()) {
       return;
     }
+    long read = 0;
     for (int at = 0; at < end; at += EDGE_WORDS) {
-      homes.warm(edges[at]);
+      read += homes.warm(edges[at]);
     }
+    for (int at = 0; at < justLeft.size(); at++) {
+      read += homes.warm(justLeft.getLong(at));
+    }
+    warmth += read;
     for (int at : inOrder(edges, end)) {
       long actor = edges[at];
       int node = Stamp.node(edges[at + 1]);
       long clock = Stamp.clock(edges[at + 2]);
       boolean starts = Stamp.index(edges[at + 2]) == RecordKind.START.ordinal();
-      long known = homes.put(actor, starts ? edges[at + 1] : clock << NODE_BITS | node | LEFT);
+      long home = starts ? edges[at + 1] : clock << NODE_BITS | node | LEFT;
+      long known = homes.put(actor, home);
       if (!starts) {
         justLeft.add(actor);
       }
@@ -72,11 +81,12 @@ public final class Residences {
               && (isLeft(known)
                   ? sinceStop(known, clock) <= skews.between(node, nodeOf(known))
                   : endedAt.applyAsLong(nodeOf(known)) > clock - skew))) {
-        homes.put(actor, OVERLAPPED);
+        home = OVERLAPPED;
+        homes.put(actor, home);
       }
       if (tracksChanges) {
         changed.add(actor);
-        changed.add(homes.get(actor));
+        changed.add(home);
       }
     }
     int kept = 0;

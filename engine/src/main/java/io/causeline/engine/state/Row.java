@@ -30,6 +30,9 @@ public final class Row {
   public int useCount;
   int block;
 
+  /** It goes with the row because both are one thread's, and so stay in its cache. */
+  final BlockBatch batch = new BlockBatch();
+
   private int[] cells = new int[32];
   private int[] useWords = new int[64];
   private int[] useCells = new int[64];

@@ -24,7 +24,7 @@ public final class RowSurvey {
     var survey = new RowSurvey(slotCount);
     Row row = new Row();
     for (int at = 0; at < keys.length; at++) {
-      rows.readAhead(keys, at, keys.length);
+      rows.readAhead(keys, at, keys.length, row);
       rows.load(keys[at], row);
       survey.add(row);
     }

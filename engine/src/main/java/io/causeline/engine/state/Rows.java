@@ -1,5 +1,6 @@
 package io.causeline.engine.state;
 
+import java.util.function.IntConsumer;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
@@ -45,13 +46,9 @@ public final class Rows {
   private static final int FAR_SLICES_TOGETHER = 16;
   private static final long SLICES_AHEAD_MAX = 1 << 30;
 
-  private static final int READ_AHEAD = 32;
-  private static final int WORDS_READ_AHEAD = 128;
-  private static final int WORDS_OF_LINE = 8;
+  private static final int READ_AHEAD = 64;
 
   private Arena arena;
-  private final int[] ahead = new int[READ_AHEAD];
-  private final int[] lines = new int[READ_AHEAD * (WORDS_READ_AHEAD / WORDS_OF_LINE + 1)];
 
   /** By key: its row's length, and in the low half its block's address. */
   private final HashTable blocks = new HashTable();
@@ -61,9 +58,6 @@ public final class Rows {
   private LongArrayList removed = new LongArrayList();
   private boolean tracksChanges;
   private long slice;
-
-  /** It keeps the compiler from dropping the reads that warm the cache. */
-  long warmth;
 
   public Rows(Arena arena) {
     this.arena = arena;
@@ -97,35 +91,40 @@ public final class Rows {
    * Call it before each of the first {@code count} keys is loaded. Now and then it reads the next
    * rows in short loops, so that their cache misses overlap.
    */
-  public void readAhead(long[] keys, int next, int count) {
+  public void readAhead(long[] keys, int next, int count, Row into) {
     if (next % READ_AHEAD == 0) {
-      warm(keys, next, Math.min(count, next + READ_AHEAD), WORDS_READ_AHEAD);
+      warm(keys, next, Math.min(count, next + READ_AHEAD), WORDS_MAX, into.batch);
     }
   }
 
-  private void warm(long[] keys, int from, int to, int wordsMax) {
+  private void warm(long[] keys, int from, int to, int wordsMax, BlockBatch batch) {
+    long sum = from == 0 && to == READ_AHEAD ? arena.warm() : 0;
     for (int at = from; at < to; at++) {
-      blocks.warm(keys[at]);
+      sum += blocks.warm(keys[at]);
     }
-    int count = 0;
+    batch.warmth += sum;
     for (int at = from; at < to; at++) {
       long entry = blocks.get(keys[at]);
-      int block = (int) entry;
-      ahead[at - from] = block;
-      if (block != Arena.NONE) {
-        lines[count++] = block;
-        for (int word = Math.min(wordsMax, (int) (entry >>> Integer.SIZE));
-            word > 0;
-            word -= WORDS_OF_LINE) {
-          lines[count++] = block + word;
-        }
+      if (entry != 0) {
+        batch.add((int) entry, 1 + Math.min(wordsMax, (int) (entry >>> Integer.SIZE)));
       }
     }
-    long sum = 0;
+    batch.flush(arena);
+  }
+
+  /**
+   * Loads the row of each key in turn, and tells the visitor its place. The keys must all differ,
+   * and the visitor may store that row but read no other: some writes are made only later.
+   */
+  public void forEach(long[] keys, int count, Row into, IntConsumer visitor) {
+    into.batch.holdsWrites = true;
     for (int at = 0; at < count; at++) {
-      sum += arena.get(lines[at]);
+      readAhead(keys, at, count, into);
+      load(keys[at], into);
+      visitor.accept(at);
     }
-    warmth += sum;
+    into.batch.holdsWrites = false;
+    into.batch.flush(arena);
   }
 
   /**
@@ -215,18 +214,21 @@ public final class Rows {
       changed.add(row.key);
       tracksChanges = changed.size() < 4L * blocks.size() + 100_000;
     }
-    arena.write(block + 1, row.words, row.length);
-    arena.put(
-        block,
-        (flags == EXPIRES
-                    ? scheduleExpiry(row.key, header, dueAt)
-                    : schedule(row.key, header, dueAt))
-                << DUE_SHIFT
+    long timer =
+        flags == EXPIRES
+            ? scheduleExpiry(row.key, header, dueAt)
+            : schedule(row.key, header, dueAt);
+    long fresh =
+        timer << DUE_SHIFT
             | (long) row.length << LENGTH_SHIFT
             | (long) size << SIZE_SHIFT
             | header & SAVED
             | CHANGED
-            | flags);
+            | flags;
+    if (block == row.block || !row.batch.hold(block, fresh, row.words, row.length)) {
+      arena.put(block, fresh);
+      arena.write(block + 1, row.words, 0, row.length);
+    }
     return true;
   }
 
@@ -274,7 +276,7 @@ public final class Rows {
   private long setTimer(long key, long wanted) {
     // A word of 0 means that there is no timer.
     long at = wanted + ((int) wanted == 0 ? 1 : 0);
-    due.add(at, key);
+    due.add(at, key, slice);
     return at & 0xFFFF_FFFFL;
   }
 
@@ -289,7 +291,7 @@ public final class Rows {
       long header = arena.get(scratch.block);
       int block = arena.allocate((int) (header >>> SIZE_SHIFT) & 63);
       arena.put(block, header);
-      arena.write(block + 1, scratch.words, scratch.length);
+      arena.write(block + 1, scratch.words, 0, scratch.length);
       place(scratch, block);
     }
     arena.trim();
@@ -312,7 +314,7 @@ public final class Rows {
     for (int at = 0; at < keys.length; at++) {
       load(keys[at], scratch);
       other.put(places[at], arena.get(scratch.block));
-      other.write(places[at] + 1, scratch.words, scratch.length);
+      other.write(places[at] + 1, scratch.words, 0, scratch.length);
       place(scratch, places[at]);
     }
     arena = other;
@@ -328,7 +330,7 @@ public final class Rows {
    * The next keys whose timers have gone off, or null. One may be there twice. It drops the rows
    * that have expired.
    */
-  public @Nullable LongArrayList pollDue() {
+  public @Nullable LongArrayList pollDue(Row scratch) {
     LongArrayList polled = due.poll(slice);
     if (polled == null) {
       return null;
@@ -338,7 +340,7 @@ public final class Rows {
     int kept = 0;
     for (int from = 0; from < polled.size(); from += READ_AHEAD) {
       int to = Math.min(polled.size(), from + READ_AHEAD);
-      warm(keys, from, to, 0);
+      warm(keys, from, to, 0, scratch.batch);
       for (int at = from; at < to; at++) {
         keys[kept] = keys[at];
         int block = blockOf(keys[at]);
@@ -384,8 +386,8 @@ public final class Rows {
     long[] keys = whole ? keys() : changed.elements();
     int count = whole ? keys.length : changed.size();
     for (int at = 0; at < count; at++) {
-      readAhead(keys, at, count);
-      int block = ahead[at % READ_AHEAD];
+      readAhead(keys, at, count, row);
+      int block = blockOf(keys[at]);
       long header = block == Arena.NONE ? 0 : arena.get(block);
       if (whole || (header & CHANGED) != 0) {
         row.reset(keys[at], block, length(header));

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Wheel {
   private static final int RECENT = 128;
+  private static final int FAR = 16;
+  private static final int UNFILED_MAX = 2048;
 
   /** Most keys go to one of a few ticks. Tick 0 is never used. */
   private final long[] recentTicks = new long[RECENT];
@@ -22,7 +24,37 @@ final class Wheel {
   private final Long2ObjectOpenHashMap<LongArrayList> keysByTick = new Long2ObjectOpenHashMap<>();
   private final LongHeapPriorityQueue ticks = new LongHeapPriorityQueue();
 
-  void add(long tick, long key) {
+  /**
+   * Far timers that are not in their lists yet: for each its tick and its key. Those lists are
+   * seldom in the cache, so each is fetched for many slices' timers at once.
+   */
+  private final LongArrayList unfiled = new LongArrayList(0);
+
+  private long firstUnfiled = Long.MAX_VALUE;
+
+  void add(long tick, long key, long now) {
+    if (tick - now < FAR) {
+      file(tick, key);
+      return;
+    }
+    unfiled.add(tick);
+    unfiled.add(key);
+    firstUnfiled = Math.min(firstUnfiled, tick);
+    if (unfiled.size() == 2 * UNFILED_MAX) {
+      fileAll();
+    }
+  }
+
+  private void fileAll() {
+    long[] pairs = unfiled.elements();
+    for (int at = 0; at < unfiled.size(); at += 2) {
+      file(pairs[at], pairs[at + 1]);
+    }
+    unfiled.clear();
+    firstUnfiled = Long.MAX_VALUE;
+  }
+
+  private void file(long tick, long key) {
     int at = placeOf(tick);
     LongArrayList keys = recentTicks[at] == tick ? recent[at] : null;
     if (keys == null) {
@@ -42,6 +74,9 @@ final class Wheel {
 
   /** Removes the keys of the earliest tick, if that is no later than {@code tick}. */
   @Nullable LongArrayList poll(long tick) {
+    if (firstUnfiled <= tick) {
+      fileAll();
+    }
     if (ticks.isEmpty() || ticks.firstLong() > tick) {
       return null;
     }
@@ -52,6 +87,7 @@ final class Wheel {
 
   /** Drops the timers of the keys that are gone, which would take heap until they are due. */
   void keepOnly(LongPredicate exists) {
+    fileAll();
     for (LongArrayList keys : keysByTick.values()) {
       keys.removeIf(exists.negate());
       keys.trim();
@@ -61,12 +97,5 @@ final class Wheel {
   /** Far ticks are multiples of a power of two, which must not all take one place. */
   private static int placeOf(long tick) {
     return (int) HashCommon.mix(tick) & RECENT - 1;
-  }
-
-  void clear() {
-    keysByTick.clear();
-    ticks.clear();
-    Arrays.fill(recent, null);
-    Arrays.fill(recentTicks, 0);
   }
 }
