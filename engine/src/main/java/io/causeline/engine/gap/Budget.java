@@ -21,7 +21,11 @@ public final class Budget {
 
   public boolean isSpent(long now) {
     latest = Math.max(latest, now);
-    return paidOffAt > latest + creditMicros;
+    return latest < spentUntil();
+  }
+
+  public long spentUntil() {
+    return paidOffAt - creditMicros;
   }
 
   /** Counts one use, allowed or not, so that none is allowed while they come too fast. */

@@ -40,6 +40,11 @@ public final class JudgedPartition {
 
   private Budget[] workBudgets = new Budget[0];
 
+  /** The latest time that a budget was asked about, and the time until which any is spent. */
+  private long workAskedAt;
+
+  private long outOfWorkUntil;
+
   public JudgedPartition(int partition, Coverage coverage, ShownSuspects suspects) {
     this.partition = partition;
     this.coverage = coverage;
@@ -47,7 +52,18 @@ public final class JudgedPartition {
   }
 
   /** Each clause has its own budget, so that a costly rule costs only its own verdicts. */
-  Budget workBudget(Check check) {
+  boolean isOutOfWork(Check check, long now) {
+    workAskedAt = Math.max(workAskedAt, now);
+    return workAskedAt < outOfWorkUntil && workBudget(check).isSpent(workAskedAt);
+  }
+
+  void spendWork(Check check, long amount, long now) {
+    Budget budget = workBudget(check);
+    budget.spend(amount, Math.max(workAskedAt, now));
+    outOfWorkUntil = Math.max(outOfWorkUntil, budget.spentUntil());
+  }
+
+  private Budget workBudget(Check check) {
     if (check.index >= workBudgets.length) {
       int known = workBudgets.length;
       workBudgets = Arrays.copyOf(workBudgets, check.index + 1);

@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.gap.Budget;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.ChainSize;
 import io.causeline.engine.host.Timing;
@@ -152,8 +151,7 @@ final class TriggerLifecycle {
   private long judgeTrials(Check check, int use, boolean woken) {
     long frontier = key.moment.frontier();
     long clock = row.clock(row.cellOf(use));
-    Budget budget = key.scope.workBudget(check);
-    if (budget.isSpent(frontier)) {
+    if (key.scope.isOutOfWork(check, frontier)) {
       return abandon(check, use, Doubt.BUDGET);
     } else if (!check.earlier.isEmpty()
         && TriggerState.of(row.use(use)) == TriggerState.NEW
@@ -231,7 +229,7 @@ final class TriggerLifecycle {
     // All sets of values share the flag, which makes each take the time until now as counted.
     row.setUseFlag(use, Use.WATCHING, watches && !owesCount);
     if (trials.work + counter.work > workBefore + 8) {
-      budget.spend(trials.work + counter.work - workBefore, frontier);
+      key.scope.spendWork(check, trials.work + counter.work - workBefore, frontier);
     }
     if (due == DONE) {
       conclude(check, use);

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import java.util.Arrays;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
@@ -31,24 +32,26 @@ final class UseIndex {
   /** By slot: its part as one of the bits above, or for a target as {@link Use#THINNED}. */
   private int[] parts = new int[0];
 
-  /**
-   * By slot: its last use, and the last that is news. Uses are counted on from visit to visit, so
-   * nothing need be cleared.
-   */
+  /** By slot: its last use. Uses are counted on from visit to visit, so nothing need be cleared. */
   private long[] lastUses = new long[0];
 
+  /** By slot of a clause's events: the index of its check. */
+  private int[] checks = new int[0];
+
+  /** By check: the last use of its events that is news. */
   private long[] lastNews = new long[0];
 
   /** The count of this visit's first use, and of the next visit's. */
   private long first;
 
   private long next = 1;
+  private int rulesVersion = -1;
 
   /** By use. */
   private long[] previousUses = new long[0];
 
   void read(Row row, Plan plan, long frontier) {
-    if (parts.length <= plan.slots().size() || triggers.length < row.useCount) {
+    if (rulesVersion != plan.edition().version() || triggers.length < row.useCount) {
       makeRoom(plan, row.useCount);
     }
     first = next;
@@ -69,7 +72,7 @@ final class UseIndex {
         previousUses[use] = lastUses[slot];
         lastUses[slot] = first + use;
         if (row.is(cell, Cell.NEW) && row.clock(cell) <= frontier) {
-          lastNews[slot] = first + use;
+          lastNews[checks[slot]] = first + use;
         }
         flags |= word & part;
       }
@@ -80,10 +83,17 @@ final class UseIndex {
   }
 
   private void makeRoom(Plan plan, int useCount) {
+    rulesVersion = plan.edition().version();
     parts = new int[plan.slots().size() + 1];
     plan.slots().forEach(slot -> parts[slot.id] = partOf(slot));
     lastUses = new long[parts.length];
-    lastNews = new long[parts.length];
+    checks = new int[parts.length];
+    // The last is for the uses that have been dropped.
+    lastNews = new long[plan.checksEver().size() + 1];
+    Arrays.fill(checks, lastNews.length - 1);
+    for (Slot slot : plan.slots()) {
+      checks[slot.id] = slot.check == null ? lastNews.length - 1 : slot.check.index;
+    }
     triggers = new int[Math.max(triggers.length, 2 * useCount)];
     ofHistories = new int[triggers.length];
     previousUses = new long[triggers.length];
@@ -112,16 +122,8 @@ final class UseIndex {
     return count < first ? NO_USE : (int) (count - first);
   }
 
-  private boolean hasNews(Slot slot) {
-    return lastNews[slot.id] >= first;
-  }
-
   /** Whether a clause has an event that its open triggers have not been held against. */
   boolean hasNews(Check check) {
-    boolean any = hasNews(check.target) || (check.unless != null && hasNews(check.unless));
-    for (int at = 0; at < check.earlier.size(); at++) {
-      any |= hasNews(check.earlier.get(at));
-    }
-    return any;
+    return lastNews[check.index] >= first;
   }
 }

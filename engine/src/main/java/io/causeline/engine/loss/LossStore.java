@@ -22,6 +22,9 @@ final class LossStore {
   private final Map<Hidden, Map<String, Intervals>> bySubject = new EnumMap<>(Hidden.class);
   private final Map<Hidden, Intervals> fleetWide = new EnumMap<>(Hidden.class);
 
+  /** By {@link Hidden}, for what has no subject: its times on any node. Each trigger reads them. */
+  private final Intervals[] anywhere = new Intervals[Hidden.values().length];
+
   LossStore() {
     for (Hidden hidden : Hidden.values()) {
       switch (hidden) {
@@ -30,6 +33,8 @@ final class LossStore {
         case STEP_IDS, STATE_OF_SLOT -> bySubject.put(hidden, new TreeMap<>());
         default -> fleetWide.put(hidden, new Intervals());
       }
+      anywhere[hidden.ordinal()] =
+          byNode.containsKey(hidden) ? ofNodes(hidden).ofAll : fleetWide.get(hidden);
     }
   }
 
@@ -45,8 +50,7 @@ final class LossStore {
 
   /** For what has no subject. */
   boolean hide(Hidden hidden, long from, long to) {
-    Intervals times = fleetWide.get(hidden);
-    return times != null ? times.overlaps(from, to) : ofNodes(hidden).overlaps(from, to);
+    return anywhere[hidden.ordinal()].overlaps(from, to);
   }
 
   /** For events and steps, which are kept by node. */
@@ -55,7 +59,8 @@ final class LossStore {
   }
 
   boolean hide(Hidden hidden, String subject, long from, long to) {
-    Intervals times = subjects(hidden).get(subject);
+    Map<String, Intervals> all = subjects(hidden);
+    Intervals times = all.isEmpty() ? null : all.get(subject);
     return times != null && times.overlaps(from, to);
   }
 

@@ -37,7 +37,7 @@ final class NodeLosses {
   private record OfNode(int node, Intervals times, NavigableMap<Long, LossCause.Kind> causes) {}
 
   private final Hidden hides;
-  private final Intervals ofAll = new Intervals();
+  final Intervals ofAll = new Intervals();
   private final Int2ObjectMap<OfNode> byNode = new Int2ObjectOpenHashMap<>(0);
 
   /** All but the {@link #lasting}. */
