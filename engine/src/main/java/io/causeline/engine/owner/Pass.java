@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -378,13 +379,29 @@ final class Pass {
 
   private void addNews(Worker worker, int group, LongSet woken) {
     Row row = worker.visit.row;
+    long earliest = Long.MAX_VALUE;
     for (int cell = worker.firsts[group]; cell != 0; cell = worker.nexts[cell]) {
-      row.append(worker.words, cell);
+      int added = row.append(worker.words, cell);
+      earliest = Math.min(earliest, row.is(added, Cell.UNDECIDED) ? 0 : row.clock(added));
     }
     // After a restore no key is watched yet, and one that waits would take this slice for quiet.
     boolean mayHaveStepped =
         (!woken.isEmpty() && woken.remove(row.key)) || (sweepReasons & Visit.STEPS) != 0;
-    judge(worker, moment, mayHaveStepped ? Visit.STEPS : 0);
+    if (earliest > moment.frontier() && !mayHaveStepped && mayPutOffVisit(row)) {
+      worker.visit.hasTrigger = true;
+      worker.visit.expires = false;
+      store(worker.visit, Slices.firstMicro(nextSlice));
+    } else {
+      judge(worker, moment, mayHaveStepped ? Visit.STEPS : 0);
+    }
+  }
+
+  /** For a key whose news all lie past the frontier, so that none can be judged in this slice. */
+  private boolean mayPutOffVisit(Row row) {
+    return config.judgesQuickly
+        && row.length < Rows.WORDS_MAX / 3
+        && !waiting.containsKey(row.key)
+        && !rows.isDue(row.key);
   }
 
   private void sweep(Worker worker, LongSet woken) {
