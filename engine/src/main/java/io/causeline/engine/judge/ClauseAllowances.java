@@ -192,8 +192,12 @@ public final class ClauseAllowances {
 
   /** As {@link Effort#review}, for each of these clauses. */
   public void reviewEfforts(List<Check> checks, long now, long judged, long covered) {
-    int costly = (int) checks.stream().filter(check -> of(check).effort.isCostly()).count();
-    boolean severalRules = checks.stream().map(check -> check.rule.name()).distinct().count() > 1;
+    int costly = 0;
+    boolean severalRules = false;
+    for (Check check : checks) {
+      costly += of(check).effort.isCostly() ? 1 : 0;
+      severalRules = severalRules || !check.rule.name().equals(checks.get(0).rule.name());
+    }
     mayGiveWay = false;
     measureBusyCores(now);
     elementWork.review(now, judged);
@@ -239,7 +243,12 @@ public final class ClauseAllowances {
 
   /** Whether some clause is broken more often than its assured allowance covers. */
   public boolean isAnyFlooding(long now) {
-    return byCheck.values().stream().anyMatch(clause -> clause.reports.assured.isSpent(now));
+    for (OfClause clause : byCheck.values()) {
+      if (clause.reports.assured.isSpent(now)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import org.jspecify.annotations.Nullable;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
@@ -44,8 +45,22 @@ public final class Counts {
   private final NavigableMap<Long, long[]> bySlice = new TreeMap<>();
 
   private final Map<String, Total> byRule = new HashMap<>();
+
+  /** The counts of the two slices that were last added to, and their ends. */
   private long[] current = new long[0];
+
+  private long[] previous = new long[0];
   private long currentEnd;
+  private long previousEnd;
+
+  /**
+   * By check: itself, once its further triggers and held ones are no pressing news. Those are
+   * gathered in {@link #routine}, and added to the totals only when these are read.
+   */
+  private @Nullable Check[] routineChecks = new Check[0];
+
+  private long[] routine = new long[0];
+  private boolean anyIsPressing;
   private long since;
   private boolean lostMatches;
 
@@ -60,6 +75,10 @@ public final class Counts {
 
     Total(long installedAt) {
       this.installedAt = installedAt;
+    }
+
+    boolean hasFewTriggers() {
+      return byKind[Kind.TRIGGERS.ordinal()] < FEW_TRIGGERS;
     }
 
     long[] of(String clause) {
@@ -93,15 +112,23 @@ public final class Counts {
   void add(long time, Check check, Kind kind, long amount) {
     int at = check.index * KINDS + kind.ordinal();
     if (time > currentEnd || time <= currentEnd - Slices.MICROS || at >= current.length) {
-      currentEnd = Slices.lastMicro(Slices.of(time));
-      long[] known = bySlice.get(currentEnd);
-      current = known == null ? new long[0] : known;
-      if (at >= current.length) {
-        current = Arrays.copyOf(current, 2 * (check.index + 8) * KINDS);
-        bySlice.put(currentEnd, current);
-      }
+      turnTo(Slices.lastMicro(Slices.of(time)), check);
     }
     current[at] += amount;
+  }
+
+  private void turnTo(long end, Check check) {
+    if (end != currentEnd) {
+      long[] known = end == previousEnd ? previous : bySlice.get(end);
+      previous = current;
+      previousEnd = currentEnd;
+      current = known == null ? new long[0] : known;
+      currentEnd = end;
+    }
+    if (check.index * KINDS >= current.length) {
+      current = Arrays.copyOf(current, Math.max(routineChecks.length, check.index + 8) * KINDS);
+      bySlice.put(end, current);
+    }
   }
 
   /**
@@ -130,21 +157,58 @@ public final class Counts {
     boolean any = false;
     while (!bySlice.isEmpty() && bySlice.firstKey() <= through) {
       var slice = bySlice.pollFirstEntry();
-      long[] counts = slice.getValue();
-      for (int at = 0; slice.getKey() > since && at < counts.length; at++) {
-        if (counts[at] != 0) {
-          Check check = plan.checksEver().get(at / KINDS);
-          Total total = total(check.rule.name(), check.countedSince);
-          total.isPressing |=
-              at % KINDS > Kind.HELD.ordinal()
-                  || total.byKind[Kind.TRIGGERS.ordinal()] < FEW_TRIGGERS;
-          total.add(check.trigger.name, at % KINDS, counts[at]);
-        }
+      if (slice.getKey() > since) {
+        settle(slice.getValue(), plan.checksEver());
       }
       currentEnd = 0;
+      previousEnd = 0;
       any = true;
     }
     return any;
+  }
+
+  private void settle(long[] counts, List<Check> checks) {
+    if (routineChecks.length < checks.size()) {
+      routineChecks = Arrays.copyOf(routineChecks, checks.size());
+      routine = Arrays.copyOf(routine, 2 * checks.size());
+    }
+    for (int index = 0; index < Math.min(checks.size(), counts.length / KINDS); index++) {
+      int at = index * KINDS;
+      long unusual = counts[at + 2] | counts[at + 3] | counts[at + 4] | counts[at + 5];
+      if (unusual == 0 && routineChecks[index] == checks.get(index)) {
+        routine[2 * index] += counts[at];
+        routine[2 * index + 1] += counts[at + 1];
+      } else if ((unusual | counts[at] | counts[at + 1]) != 0) {
+        addRoutine(index);
+        Check check = checks.get(index);
+        Total total = total(check.rule.name(), check.countedSince);
+        total.isPressing |= unusual != 0 || total.hasFewTriggers();
+        anyIsPressing |= total.isPressing;
+        for (int kind = 0; kind < KINDS; kind++) {
+          total.add(check.trigger.name, kind, counts[at + kind]);
+        }
+        routineChecks[index] = total.hasFewTriggers() ? null : check;
+      }
+    }
+  }
+
+  private void addRoutine(int index) {
+    Check check = routineChecks[index];
+    if (check != null && (routine[2 * index] | routine[2 * index + 1]) != 0) {
+      Total total = total(check.rule.name(), check.countedSince);
+      total.add(check.trigger.name, Kind.TRIGGERS.ordinal(), routine[2 * index]);
+      total.add(check.trigger.name, Kind.HELD.ordinal(), routine[2 * index + 1]);
+      routine[2 * index] = 0;
+      routine[2 * index + 1] = 0;
+    }
+  }
+
+  /** The totals, with all that has been settled. */
+  private Map<String, Total> totals() {
+    for (int index = 0; index < routineChecks.length; index++) {
+      addRoutine(index);
+    }
+    return byRule;
   }
 
   /** A clause's last verdicts go nowhere if its rule's counts have begun anew. */
@@ -162,7 +226,9 @@ public final class Counts {
 
   /** A late pass has not judged the clauses that have ended, so the first one's counts stand. */
   public void takeEndedClausesFrom(Counts first, Plan plan) {
-    first.byRule.forEach(
+    totals();
+    Arrays.fill(routineChecks, null);
+    first.totals().forEach(
         (rule, theirs) ->
             theirs.byClause.forEach(
                 (clause, counts) -> {
@@ -195,7 +261,7 @@ public final class Counts {
 
   /** For a pass whose place no late pass will take. The rules' totals stay as they are. */
   public void forgetEndedClauses(Plan plan) {
-    byRule.values().forEach(total -> total.byClause.keySet().removeIf(it -> hasEnded(it, plan)));
+    totals().values().forEach(total -> total.byClause.keySet().removeIf(it -> hasEnded(it, plan)));
   }
 
   private static boolean hasEnded(String clause, Plan plan) {
@@ -207,7 +273,7 @@ public final class Counts {
   public void follow(Plan plan, Set<String> inLedger) {
     Set<String> known = new HashSet<>(inLedger);
     plan.checksEver().forEach(check -> known.add(check.rule.name()));
-    byRule.keySet().retainAll(known);
+    totals().keySet().retainAll(known);
     plan.checks().forEach(check -> total(check.rule.name(), check.countedSince));
   }
 
@@ -229,7 +295,11 @@ public final class Counts {
    */
   public List<Share> takeShares(boolean onlyPressing) {
     List<Share> shares = new ArrayList<>();
-    byRule.forEach(
+    if (onlyPressing && !anyIsPressing) {
+      return shares;
+    }
+    anyIsPressing = false;
+    totals().forEach(
         (rule, total) -> {
           if (total.isPressing || !onlyPressing) {
             total.isPressing = false;
@@ -242,13 +312,13 @@ public final class Counts {
   }
 
   public long of(String rule, Kind kind) {
-    Total total = byRule.get(rule);
+    Total total = totals().get(rule);
     return total == null ? 0 : total.byKind[kind.ordinal()];
   }
 
   /** One kind of the totals, over all rules. */
   public long sum(Kind kind) {
-    return byRule.values().stream().mapToLong(total -> total.byKind[kind.ordinal()]).sum();
+    return totals().values().stream().mapToLong(total -> total.byKind[kind.ordinal()]).sum();
   }
 
   /** The indexes of the checks that have counts which are not in the totals yet. */
@@ -263,7 +333,7 @@ public final class Counts {
   }
 
   public void write(ByteWriter out, Plan plan) {
-    out.varint(since).int8(lostMatches ? 1 : 0).varint(byRule.size());
+    out.varint(since).int8(lostMatches ? 1 : 0).varint(totals().size());
     byRule.forEach(
         (rule, total) -> {
           out.text(rule).varint(total.installedAt);
@@ -291,8 +361,10 @@ public final class Counts {
   /** What is read takes the place of all that was here. */
   public void read(ByteReader in, Plan plan, boolean hasClauses) {
     bySlice.clear();
-    byRule.clear();
+    totals().clear();
+    Arrays.fill(routineChecks, null);
     currentEnd = 0;
+    previousEnd = 0;
     since = in.varint();
     lostMatches = in.int8() != 0;
     for (int left = in.count(); left > 0; left--) {

@@ -179,10 +179,6 @@ final class NodeLosses {
     return byNode.isEmpty();
   }
 
-  boolean overlaps(long from, long to) {
-    return ofAll.overlaps(from, to);
-  }
-
   boolean overlaps(long from, long to, IntPredicate nodes) {
     return any(from, own -> own.times.overlaps(from, to) && nodes.test(own.node));
   }

@@ -120,7 +120,9 @@ final class Collector {
       List<Report> reports,
       List<ViolatedTrigger> violated,
       List<String> cleared) {
-    pass.asking.forEach(key -> questions.ask(key, situation));
+    for (Waiting key : pass.asking) {
+ questions.ask(key, situation);
+}
     pass.asking.clear();
     Output output = pass.scope.output;
     reports.addAll(output.reports);
@@ -130,6 +132,16 @@ final class Collector {
       dropOutdatedSuspects(output, partition.latePass);
     }
     output.suspected.clear();
+    output.reports.clear();
+    output.violated.clear();
+    output.cleared.clear();
+    if (!output.unchecked.isEmpty() || !output.undecided.isEmpty() || !output.unjudged.isEmpty()) {
+      collectGaps(partition, pass, situation);
+    }
+  }
+
+  private void collectGaps(Partition partition, Pass pass, Situation situation) {
+    Output output = pass.scope.output;
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
@@ -161,9 +173,6 @@ final class Collector {
     output.unchecked.forEach(trigger -> gaps.add(trigger, checkedAgainFrom));
     output.unjudged.forEach(
         stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));
-    output.reports.clear();
-    output.violated.clear();
-    output.cleared.clear();
     output.unchecked.clear();
     output.unjudged.clear();
   }

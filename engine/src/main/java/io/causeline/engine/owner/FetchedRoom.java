@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import java.util.ArrayList;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.order.Graph;
@@ -33,8 +34,12 @@ final class FetchedRoom {
    * room by as much again, so that a single large search is finished. Returns what is left of that.
    */
   long bound() {
-    List<Graph> graphs = waiting().map(key -> key.graph).toList();
-    bytes = graphs.stream().mapToLong(Graph::heapBytes).sum();
+    List<Graph> graphs = new ArrayList<>();
+    bytes = 0;
+    for (Waiting key : waiting()) {
+      graphs.add(key.graph);
+      bytes += key.graph.heapBytes();
+    }
     // Chains take about as much again as the records that they are made from.
     bytesMax = share.roomWith(bytes + Math.min(bytes, bytesMax)) / 3;
     if (bytes <= bytesMax) {
@@ -61,9 +66,9 @@ final class FetchedRoom {
     if (bytes <= 2 * bytesMax) {
       return;
     }
-    bytes = waiting().mapToLong(key -> key.graph.heapBytes()).sum();
+    bytes = waiting().stream().mapToLong(key -> key.graph.heapBytes()).sum();
     for (Waiting key :
-        waiting().sorted(Comparator.comparingLong(it -> -it.graph.heapBytes())).toList()) {
+        waiting().stream().sorted(Comparator.comparingLong(it -> -it.graph.heapBytes())).toList()) {
       if (bytes <= bytesMax * 3 / 2) {
         return;
       }
@@ -76,10 +81,13 @@ final class FetchedRoom {
     return bytesMax;
   }
 
-  private Stream<Waiting> waiting() {
-    return partitions.stream()
-        .flatMap(partition -> Stream.of(partition.pass, partition.latePass))
-        .filter(Objects::nonNull)
-        .flatMap(Pass::waiting);
+  private List<Waiting> waiting() {
+    List<Waiting> all = new ArrayList<>();
+    for (Pass pass : Partition.allPasses(partitions)) {
+      if (pass.waitingKeys() > 0) {
+        all.addAll(pass.waiting());
+      }
+    }
+    return all;
   }
 }

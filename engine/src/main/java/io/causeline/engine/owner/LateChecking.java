@@ -262,8 +262,11 @@ final class LateChecking {
 
   /** Call it before each turn. What is then given up for want of time is finished late. */
   void beforeGivingWay(List<Partition> all, Jobs jobs) {
-    List<Partition> giving =
-        pacing.mayGiveWay() ? all : all.stream().filter(each -> each.pass.isHeldUp()).toList();
+    List<Partition> giving = new ArrayList<>(all);
+    giving.removeIf(each -> !pacing.mayGiveWay() && !each.pass.isHeldUp());
+    if (giving.isEmpty()) {
+      return;
+    }
     snapshotTogether(giving, jobs);
     for (Partition partition : giving) {
       long frontier = partition.pass.moment.frontier();
@@ -363,7 +366,8 @@ final class LateChecking {
     Set<Integer> back = new HashSet<>(0);
     boolean anyIsSilent = false;
     long lackedUntil = 0;
-    for (Debt debt : partition.debts.owed().filter(Debt::isOfNode).toList()) {
+    Debts debts = partition.debts;
+    for (Debt debt : debts.owesAny() ? debts.owed().filter(Debt::isOfNode).toList() : List.<Debt>of()) {
       lackedUntil = Math.max(lackedUntil, debt.until());
       anyIsSilent |= debt.wasSilent() && hasStatus(debt.node, NodeState.Status.SILENT);
       if (debt.wasSilent() && hasStatus(debt.node, NodeState.Status.LIVE)) {

@@ -11,7 +11,6 @@ import io.causeline.wire.Pages;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -65,14 +64,23 @@ final class LateRoom {
   }
 
   private long heapOfSnapshots() {
-    return snapshots.stream().mapToLong(KeptBytes::heapBytes).sum();
+    long bytes = 0;
+    for (KeptBytes one : snapshots) {
+      bytes += one.heapBytes();
+    }
+    return bytes;
   }
 
   private long heapOfRows(List<Partition> all) {
-    return Stream.concat(firstPasses(all).stream(), latePasses(all).stream())
-        .filter(this::isOnHeap)
-        .mapToLong(pass -> pass.rows.arena().bytesHeld())
-        .sum();
+    long bytes = 0;
+    for (Partition partition : all) {
+      bytes += heapOfRows(partition.pass) + heapOfRows(partition.latePass);
+    }
+    return bytes;
+  }
+
+  private long heapOfRows(@Nullable Pass pass) {
+    return pass != null && isOnHeap(pass) ? pass.rows.arena().bytesHeld() : 0;
   }
 
   /** Frees what no partition holds any more. */
@@ -95,8 +103,8 @@ final class LateRoom {
    * there is room, since the slices may have to be linked again for those that wait.
    */
   @Nullable Chunks memoryToStart(Partition partition, Snapshot from, List<Partition> all) {
-    List<Pass> first = firstPasses(all);
-    List<Pass> late = latePasses(all);
+    List<Pass> first = Partition.firstPasses(all);
+    List<Pass> late = Partition.latePasses(all);
     double keys = HeapUse.inAll(first) + HeapUse.inAll(late);
     if (!late.isEmpty() && keys + HeapUse.inAll(List.of(partition.pass)) > config.keysMax * 0.875) {
       return null;
@@ -127,7 +135,7 @@ final class LateRoom {
 
   /** Bounds the keys on the heap. Returns the partitions whose late passes must stop for that. */
   List<Partition> boundKeys(List<Partition> all) {
-    List<Pass> first = firstPasses(all);
+    List<Pass> first = Partition.firstPasses(all);
     HeapUse.bound(first, config.keysMax);
     double left = config.keysMax - HeapUse.inAll(first);
     List<Partition> stopping = new ArrayList<>();
@@ -148,16 +156,8 @@ final class LateRoom {
       leads = false;
       left -= HeapUse.inAll(late);
     }
-    double keys = HeapUse.inAll(first) + HeapUse.inAll(latePasses(all));
+    double keys = HeapUse.inAll(first) + HeapUse.inAll(Partition.latePasses(all));
     keysShare.hold((long) (keys * EngineConfig.KEY_BYTES));
     return stopping;
-  }
-
-  private static List<Pass> firstPasses(List<Partition> all) {
-    return all.stream().map(partition -> partition.pass).toList();
-  }
-
-  private static List<Pass> latePasses(List<Partition> all) {
-    return all.stream().map(partition -> partition.latePass).filter(Objects::nonNull).toList();
   }
 }

@@ -260,13 +260,16 @@ final class Pacing {
    * promise anyway holds no other back, and neither do fewer than there are threads.
    */
   void leaveToThoseBehind(Set<Partition> ready, long now) {
+    if (!timeIsReal || ready.size() <= threads) {
+      return;
+    }
     long[] cursors =
         ready.stream()
             .filter(each -> now - each.frontier() < Timing.PROMISE)
             .mapToLong(each -> each.pass.nextSlice)
             .sorted()
             .toArray();
-    if (timeIsReal && cursors.length > threads) {
+    if (cursors.length > threads) {
       ready.removeIf(each -> each.pass.nextSlice > cursors[threads - 1] + SLICES_APART_MAX);
     }
   }

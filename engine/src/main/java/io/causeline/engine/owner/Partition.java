@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EndedRule;
@@ -153,5 +155,31 @@ final class Partition {
   /** Its rows are all that is open of the time up to here. */
   long settledThrough() {
     return Math.min(covered, pass.vouchesThrough());
+  }
+
+  // Every turn calls these, with its code out of the cache, where a stream costs ten times as much.
+
+  static List<Pass> firstPasses(Collection<Partition> all) {
+    List<Pass> passes = new ArrayList<>(all.size());
+    for (Partition partition : all) {
+      passes.add(partition.pass);
+    }
+    return passes;
+  }
+
+  static List<Pass> latePasses(Collection<Partition> all) {
+    List<Pass> passes = new ArrayList<>();
+    for (Partition partition : all) {
+      if (partition.latePass != null) {
+        passes.add(partition.latePass);
+      }
+    }
+    return passes;
+  }
+
+  static List<Pass> allPasses(Collection<Partition> all) {
+    List<Pass> passes = firstPasses(all);
+    passes.addAll(latePasses(all));
+    return passes;
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import java.util.Collection;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.EngineConfig;
@@ -185,8 +186,8 @@ final class Pass {
     return waiting.size();
   }
 
-  Stream<Waiting> waiting() {
-    return waiting.values().stream();
+  Collection<Waiting> waiting() {
+    return waiting.values();
   }
 
   boolean canTake() {

@@ -58,6 +58,15 @@ final class Statements {
     return !stated.isEmpty()
         && situation.now() - allStatedAt < ROUTINE_EVERY_MICROS
         && counts.hasLaterTrigger()
-        && situation.roster().stream().anyMatch(node -> node.status() == NodeState.Status.LIVE);
+        && anyIsLive(situation.roster());
+  }
+
+  private static boolean anyIsLive(List<NodeState> roster) {
+    for (NodeState node : roster) {
+      if (node.status() == NodeState.Status.LIVE) {
+        return true;
+      }
+    }
+    return false;
   }
 }

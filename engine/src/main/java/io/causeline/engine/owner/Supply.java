@@ -84,10 +84,13 @@ final class Supply {
   }
 
   private long heldBytes() {
-    return orders.values().stream()
-        .flatMap(order -> order.deliveries.stream())
-        .mapToLong(Delivery::bytes)
-        .sum();
+    long bytes = 0;
+    for (Order order : orders.values()) {
+      for (Delivery delivery : order.deliveries) {
+        bytes += delivery.bytes();
+      }
+    }
+    return bytes;
   }
 
   @Nullable Delivery of(long slice, int partition) {
@@ -106,6 +109,9 @@ final class Supply {
    */
   void request(List<Pass> passes, long followers, Situation situation, Letters letters) {
     long room = Math.min(config.slicesAhead, share.roomWith(heldBytes()) / (sliceBytes + 1));
+    if (passes.isEmpty() && orders.isEmpty()) {
+      return;
+    }
     long ahead = quiet ? 1 : Math.max(1, room);
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
     NavigableMap<Long, Long> cursors = new TreeMap<>();
