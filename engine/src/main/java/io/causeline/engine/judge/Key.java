@@ -29,7 +29,6 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,7 +90,7 @@ final class Key {
   private long work;
 
   /** By the check's index. */
-  private final Int2ObjectMap<BusyKeyIndex> busyIndexes = new Int2ObjectArrayMap<>();
+  private final Int2ObjectArrayMap<BusyKeyIndex> busyIndexes = new Int2ObjectArrayMap<>();
 
   /** What the row shows of one history. */
   static final class Lifetime {
@@ -548,6 +547,10 @@ final class Key {
             .thin(busyKeyEvents);
       }
     }
+  }
+
+  boolean isBusy() {
+    return !busyIndexes.isEmpty();
   }
 
   /** Null if the clause has few events here. */

@@ -37,9 +37,7 @@ final class QuickJudge {
   private final UseIndex index;
   private final ClauseAllowances limits;
   private final TriggerLifecycle lifecycle;
-  private final EncodedValues values;
-  private final Witnesses witnesses;
-  private final StepWindow stepWindow;
+  final EncodedValues values;
   private final Orders orders;
   private final Trials trials;
   private final RelationCounter counter;
@@ -66,8 +64,7 @@ final class QuickJudge {
     values = new EncodedValues(key);
     orders = new Orders(key, false);
     trials = new Trials(key, orders);
-    witnesses = new Witnesses(key);
-    stepWindow = new StepWindow(key, orders);
+    var stepWindow = new StepWindow(key, orders);
     var absence = new Absence(key, orders, trials, limits);
     counter = new RelationCounter(key, orders, stepWindow, trials, lifecycle.outcomes, absence);
     judge = new Judge(key, orders, counter, stepWindow, absence);
@@ -78,54 +75,18 @@ final class QuickJudge {
     if (!isUsual(check, use)) {
       return UNSURE;
     }
-    int cell = row.cellOf(use);
-    Layout layout = check.needsValues ? values.layout(check.trigger, cell) : null;
-    int found = findEvents(check, cell);
-    if (found < 0 || (check.needsValues && layout == null) || !hasBegun(check, use, layout)) {
-      return UNSURE;
-    } else if (found == 1 && check.isHeldByOneEvent && isWellWithinWindow(check, use, layout)) {
-      return holdBy(check, use, Math.max(row.clock(cell), row.clock(row.cellOf(events[0]))));
-    }
     Trial trial = trialOf(check, use);
+    Layout layout = check.needsValues ? values.layout(check.trigger, trial.cell) : null;
+    int found = findEvents(trial);
+    if (found < 0 || (check.needsValues && layout == null) || !hasBegun(trial, layout)) {
+      return UNSURE;
+    }
     judge.frame(trial);
     found = found >= check.eventsMin && areAllAllowed(trial, found) ? 0 : found;
     return found < check.eventsMin ? withTooFew(trial, found) : prove(trial, layout, found);
   }
 
-  /**
-   * Whether witnesses tie the one event to its trigger, with time to spare for the worst error of
-   * any clock so far. Most triggers are held so, and then need no window of their own.
-   */
-  private boolean isWellWithinWindow(Check check, int use, @Nullable Layout layout) {
-    int trigger = row.cellOf(use);
-    int event = row.cellOf(events[0]);
-    boolean isBackward = check.relation.backward();
-    int earlier = isBackward ? event : trigger;
-    int later = isBackward ? trigger : event;
-    long from = row.clock(earlier);
-    long to = row.clock(later);
-    return (isBackward || check.relation.forward())
-        && !check.closesWithHistory
-        && check.clause.distinctVariable() == Clause.NONE
-        && from <= to
-        && (!check.hasTime
-            || to - from + key.coverage.standstills.between(from, to) + key.skewSince(0)
-                <= check.clause.withinMicros())
-        && matches(trigger, layout, check.target, events[0])
-        && (check.relation.causal()
-            ? witnesses.showCause(earlier, later, null)
-            : witnesses.showOrder(earlier, later, null))
-        && (!check.hasSteps || isWithinSteps(check, use));
-  }
-
-  private boolean isWithinSteps(Check check, int use) {
-    Trial trial = trialOf(check, use);
-    trial.skew = key.skewSince(trial.clock);
-    return stepWindow.admits(trial, events[0]) == Answer.YES;
-  }
-
-  private Trial trialOf(Check check, int use) {
-    key.lookFrom(row.cellOf(use));
+  Trial trialOf(Check check, int use) {
     if (check.index >= reused.length) {
       reused = new Trial[key.plan.checksEver().size()];
     }
@@ -151,34 +112,32 @@ final class QuickJudge {
   }
 
   /** Returns how many {@link #events} there are, or -1 if too many. */
-  private int findEvents(Check check, int trigger) {
+  private int findEvents(Trial trial) {
     int found = 0;
-    int use = index.last(check.target);
+    int use = index.last(trial.check.target);
     for (int left = EVENTS_MAX; left > 0 && use != UseIndex.NO_USE; left--) {
       int cell = row.cellOf(use);
-      if (row.clock(cell) <= key.moment.frontier() && row.id(cell) != row.id(trigger)) {
+      if (row.clock(cell) <= key.moment.frontier() && row.id(cell) != trial.record) {
         events[found++] = use;
       }
       use = index.previous(use);
     }
-    return use == UseIndex.NO_USE && key.busyIndex(check) == null ? found : -1;
+    return use == UseIndex.NO_USE && key.busyIndex(trial.check) == null ? found : -1;
   }
 
   /** Whether the last event of each part of a {@code when} sequence leads on to the trigger. */
-  private boolean hasBegun(Check check, int use, @Nullable Layout layout) {
-    return check.earlier.isEmpty() || hasBegun(trialOf(check, use), layout);
-  }
-
   private boolean hasBegun(Trial trial, @Nullable Layout layout) {
     List<Slot> earlier = trial.check.earlier;
-    if (trial.check.hasEarlierVariables
+    if (earlier.isEmpty()) {
+      return true;
+    } else if (trial.check.hasEarlierVariables
         || key.moment.frontier() < lifecycle.sequenceIsKnownAt(trial.clock)) {
       return false;
     }
     for (int at = earlier.size() - 1, later = trial.cell; at >= 0; at--) {
       int use = index.last(earlier.get(at));
       if (use == UseIndex.NO_USE
-          || !matches(trial.cell, layout, earlier.get(at), use)
+          || !matches(trial, layout, earlier.get(at), use)
           || orders.before(trial, row.cellOf(use), later, null) != Answer.YES) {
         return false;
       }
@@ -188,10 +147,15 @@ final class QuickJudge {
   }
 
   /** Whether an event surely matches. The layout is null if the clause needs no values. */
-  private boolean matches(int trigger, @Nullable Layout ofTrigger, Slot slot, int use) {
+  private boolean matches(Trial trial, @Nullable Layout ofTrigger, Slot slot, int use) {
     if (row.useIs(use, Use.UNSURE)) {
       return false;
-    } else if (ofTrigger == null) {
+    }
+    return agrees(trial.cell, ofTrigger, slot, use);
+  }
+
+  boolean agrees(int trigger, @Nullable Layout ofTrigger, Slot slot, int use) {
+    if (ofTrigger == null) {
       return true;
     }
     Layout layout = values.layout(slot, row.cellOf(use));
@@ -211,7 +175,7 @@ final class QuickJudge {
     for (int at = found - 1; at >= 0; at--) {
       int use = events[at];
       Answer counts =
-          matches(trial.cell, layout, check.target, use)
+          matches(trial, layout, check.target, use)
               ? counter.relates(trial, use, trial.bindings)
               : Answer.UNKNOWN;
       if (counts == Answer.UNKNOWN) {
@@ -221,14 +185,12 @@ final class QuickJudge {
         settledAt = Math.max(settledAt, row.clock(row.cellOf(use)));
       }
     }
-    return lacking > 0 ? UNSURE : holdBy(check, trial.use, settledAt);
-  }
-
-  private long holdBy(Check check, int use, long eventAt) {
-    if (check.hasSteps) {
-      key.scope.stepWait.noteEvent(eventAt - row.clock(row.cellOf(use)));
+    if (lacking > 0) {
+      return UNSURE;
+    } else if (check.hasSteps) {
+      key.scope.stepWait.noteEvent(settledAt - trial.clock);
     }
-    return hold(check, use, eventAt);
+    return hold(trial, settledAt);
   }
 
   /** Whether clocks and witnesses show that none of a negated clause's events counts. */
@@ -269,7 +231,7 @@ final class QuickJudge {
     ruling.reset();
     judge.judgeWithTooFew(trial, ruling);
     if (ruling.verdict == Ruling.Verdict.HELD) {
-      return hold(check, trial.use, Math.max(trial.clock, ruling.settledAt));
+      return hold(trial, Math.max(trial.clock, ruling.settledAt));
     } else if (ruling.verdict != Ruling.Verdict.OPEN) {
       return UNSURE;
     }
@@ -282,6 +244,10 @@ final class QuickJudge {
     return judge.dueAt(trial, ruling);
   }
 
+  private long hold(Trial trial, long settledAt) {
+    return hold(trial.check, trial.use, settledAt);
+  }
+
   private long hold(Check check, int use, long settledAt) {
     confirm(check, use);
     key.scope.output.counts.add(settledAt, check, Counts.Kind.HELD, 1);
@@ -289,12 +255,18 @@ final class QuickJudge {
     return TriggerLifecycle.DONE;
   }
 
-  private void confirm(Check check, int use) {
+  void confirm(Check check, int use) {
     judged++;
     if (TriggerState.of(row.use(use)) != TriggerState.NEW) {
       return;
     }
-    lifecycle.change(check, use, TriggerState.Change.CONFIRMED);
+    row.setUse(use, Use.withState(row.use(use), TriggerState.OPEN.ordinal()));
+    countNew(check, row.clock(row.cellOf(use)));
+  }
+
+  /** Counts a trigger that has just proved to be one. */
+  void countNew(Check check, long clock) {
+    key.scope.output.counts.add(clock, check, Counts.Kind.TRIGGERS, 1);
     if (check.index >= untoldTriggers.length) {
       untoldTriggers = new int[key.plan.checksEver().size()];
     }

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.plan.Check;
@@ -136,11 +137,18 @@ final class Tidying {
     Slot historyAtHand = null;
     long freedThrough = 0;
     long freedAt = FAR;
-    for (int use = 0; use < row.useCount; use++) {
-      OfSlot slot = slots[row.slot(use)];
-      int cell = row.cellOf(use);
+    long[] words = row.words;
+    int[] useWords = row.useWords();
+    int[] useCells = row.useCells();
+    for (int use = 0, end = row.useCount; use != end; use++) {
+      int id = Use.slot(words[useWords[use]]);
+      if (id == 0) {
+        continue;
+      }
+      OfSlot slot = slots[id];
+      int cell = useCells[use];
       if (slot.isEvent) {
-        long clock = row.clock(cell);
+        long clock = words[cell + Cell.CLOCK];
         long early = readEarlyBy(slot.withPersists, clock);
         // A trigger's clock can be later than that of an event which follows it.
         long expires = clock + slot.keptFor + early + (clock >= recent ? recentSkew : worstSkew);
@@ -161,7 +169,7 @@ final class Tidying {
           if (slot.endKeptFor != 0 && slot.history != null) {
             rememberEnd(slot.history, slot.endKeptFor);
           }
-          row.drop(use);
+          words[useWords[use]] = 0;
           continue;
         } else if (unneededAt < FAR) {
           first = Math.min(first, unneededAt);

@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import java.util.Arrays;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
@@ -35,11 +34,10 @@ final class UseIndex {
   /** By slot: its last use. Uses are counted on from visit to visit, so nothing need be cleared. */
   private long[] lastUses = new long[0];
 
-  /** By slot of a clause's events: the index of its check. */
-  private int[] checks = new int[0];
+  /** By slot: whether it has news, and the {@link #first} of the visit that has found that out. */
+  private boolean[] isNews = new boolean[0];
 
-  /** By check: the last use of its events that is news. */
-  private long[] lastNews = new long[0];
+  private long[] askedIn = new long[0];
 
   /** The count of this visit's first use, and of the next visit's. */
   private long first;
@@ -50,7 +48,7 @@ final class UseIndex {
   /** By use. */
   private long[] previousUses = new long[0];
 
-  void read(Row row, Plan plan, long frontier) {
+  void read(Row row, Plan plan) {
     if (rulesVersion != plan.edition().version() || triggers.length < row.useCount) {
       makeRoom(plan, row.useCount);
     }
@@ -59,23 +57,22 @@ final class UseIndex {
     int triggersFound = 0;
     int historiesFound = 0;
     long flags = 0;
-    for (int use = 0; use < row.useCount; use++) {
-      long word = row.use(use);
+    long[] words = row.words;
+    int[] useWords = row.useWords();
+    for (int use = 0, end = row.useCount; use != end; use++) {
+      long word = words[useWords[use]];
       int slot = Use.slot(word);
       int part = parts[slot];
       if (part == TRIGGER) {
         triggers[triggersFound++] = use;
-      } else if (part == OF_HISTORY) {
-        ofHistories[historiesFound++] = use;
-      } else {
-        int cell = row.cellOf(use);
-        previousUses[use] = lastUses[slot];
-        lastUses[slot] = first + use;
-        if (row.is(cell, Cell.NEW) && row.clock(cell) <= frontier) {
-          lastNews[checks[slot]] = first + use;
-        }
-        flags |= word & part;
+        continue;
       }
+      previousUses[use] = lastUses[slot];
+      lastUses[slot] = first + use;
+      if (part == OF_HISTORY) {
+        ofHistories[historiesFound++] = use;
+      }
+      flags |= word & part & Use.THINNED;
     }
     triggerCount = triggersFound;
     historyCount = historiesFound;
@@ -87,13 +84,8 @@ final class UseIndex {
     parts = new int[plan.slots().size() + 1];
     plan.slots().forEach(slot -> parts[slot.id] = partOf(slot));
     lastUses = new long[parts.length];
-    checks = new int[parts.length];
-    // The last is for the uses that have been dropped.
-    lastNews = new long[plan.checksEver().size() + 1];
-    Arrays.fill(checks, lastNews.length - 1);
-    for (Slot slot : plan.slots()) {
-      checks[slot.id] = slot.check == null ? lastNews.length - 1 : slot.check.index;
-    }
+    isNews = new boolean[parts.length];
+    askedIn = new long[parts.length];
     triggers = new int[Math.max(triggers.length, 2 * useCount)];
     ofHistories = new int[triggers.length];
     previousUses = new long[triggers.length];
@@ -108,7 +100,7 @@ final class UseIndex {
     };
   }
 
-  /** For a slot of a clause's events. Triggers and histories have their own lists. */
+  /** For any slot but a trigger's. */
   int last(Slot slot) {
     return useOf(lastUses[slot.id]);
   }
@@ -123,7 +115,26 @@ final class UseIndex {
   }
 
   /** Whether a clause has an event that its open triggers have not been held against. */
-  boolean hasNews(Check check) {
-    return lastNews[check.index] >= first;
+  boolean hasNews(Check check, Row row, long frontier) {
+    boolean any =
+        hasNews(check.target, row, frontier)
+            || (check.unless != null && hasNews(check.unless, row, frontier));
+    for (int at = 0; at < check.earlier.size(); at++) {
+      any |= hasNews(check.earlier.get(at), row, frontier);
+    }
+    return any;
+  }
+
+  private boolean hasNews(Slot slot, Row row, long frontier) {
+    if (askedIn[slot.id] != first) {
+      askedIn[slot.id] = first;
+      int use = last(slot);
+      while (use != NO_USE
+          && !(row.is(row.cellOf(use), Cell.NEW) && row.clock(row.cellOf(use)) <= frontier)) {
+        use = previous(use);
+      }
+      isNews[slot.id] = use != NO_USE;
+    }
+    return isNews[slot.id];
   }
 }

@@ -25,6 +25,10 @@ final class LossStore {
   /** By {@link Hidden}, for what has no subject: its times on any node. Each trigger reads them. */
   private final Intervals[] anywhere = new Intervals[Hidden.values().length];
 
+  private final NodeLosses events;
+  private final NodeLosses steps;
+  private final NodeLosses owed;
+
   LossStore() {
     for (Hidden hidden : Hidden.values()) {
       switch (hidden) {
@@ -36,6 +40,9 @@ final class LossStore {
       anywhere[hidden.ordinal()] =
           byNode.containsKey(hidden) ? ofNodes(hidden).ofAll : fleetWide.get(hidden);
     }
+    events = ofNodes(Hidden.EVENTS);
+    steps = ofNodes(Hidden.STEPS);
+    owed = ofNodes(Hidden.OWED);
   }
 
   /** Returns false if it only continues a loss of the same thing, node and subject. */
@@ -80,9 +87,7 @@ final class LossStore {
   }
 
   boolean anyIsOfNode() {
-    return !ofNodes(Hidden.EVENTS).isEmpty()
-        || !ofNodes(Hidden.STEPS).isEmpty()
-        || !ofNodes(Hidden.OWED).isEmpty();
+    return !events.isEmpty() || !steps.isEmpty() || !owed.isEmpty();
   }
 
   @Nullable Loss latest(

@@ -38,7 +38,7 @@ final class NodeLosses {
 
   private final Hidden hides;
   final Intervals ofAll = new Intervals();
-  private final Int2ObjectMap<OfNode> byNode = new Int2ObjectOpenHashMap<>(0);
+  private final Int2ObjectOpenHashMap<OfNode> byNode = new Int2ObjectOpenHashMap<>(0);
 
   /** All but the {@link #lasting}. */
   private final List<OfNode> all = new ArrayList<>();

@@ -79,6 +79,15 @@ public final class Check {
   public final boolean isNever;
   public final boolean needsMatch;
 
+  /** Whether it {@link #isHeldByOneEvent}, before or after a trigger that is a single event. */
+  public final boolean isPlain;
+
+  public final boolean isBackward;
+  public final boolean isCausal;
+
+  /** The length of its window of time, or the greatest number. */
+  public final long longestMicros;
+
   /** Whether any one related event that matches in time makes the clause hold. */
   public final boolean isHeldByOneEvent;
 
@@ -144,6 +153,15 @@ public final class Check {
     needsValues = needsValues();
     isHeldByOneEvent =
         !clause.negated() && clause.count() == 1 && unless == null && clause.through().isEmpty();
+    isBackward = relation.backward();
+    isCausal = relation.causal();
+    longestMicros = hasTime ? clause.withinMicros() : Long.MAX_VALUE;
+    isPlain =
+        isHeldByOneEvent
+            && !isNever
+            && earlier.isEmpty()
+            && clause.distinctVariable() == Clause.NONE
+            && (isBackward || relation.forward());
     boolean endsSoon = hasTime && !hasSteps && clause.withinMicros() <= WALK_AHEAD_MAX;
     // Where values rule out most pairs, comparing them costs less than a walk through busy actors.
     mayWalk =

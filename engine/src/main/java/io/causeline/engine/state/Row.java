@@ -197,6 +197,15 @@ public final class Row {
     return useCells[use];
   }
 
+  /** By use: where its word is. Like {@link #useCells}, it is for loops that must be quick. */
+  public int[] useWords() {
+    return useWords;
+  }
+
+  public int[] useCells() {
+    return useCells;
+  }
+
   public long use(int use) {
     return words[useWords[use]];
   }

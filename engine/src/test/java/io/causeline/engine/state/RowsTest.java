@@ -86,7 +86,7 @@ class RowsTest {
 
     assertThat(rows).extracting("due.keysByTick", MAP).values().containsExactly(LongList.of(0));
     rows.moveTo(36_000);
-    assertThat((Object) rows.pollDue()).isEqualTo(LongList.of(0));
+    assertThat((Object) rows.pollDue(row)).isEqualTo(LongList.of(0));
   }
 
   @Test
@@ -121,9 +121,9 @@ class RowsTest {
     store(rows, 3, 1, Slices.firstMicro(9));
 
     rows.moveTo(5);
-    assertThat((Object) rows.pollDue()).isEqualTo(LongArrayList.of(2));
+    assertThat((Object) rows.pollDue(row)).isEqualTo(LongArrayList.of(2));
     rows.moveTo(9);
-    assertThat((Object) rows.pollDue()).isEqualTo(LongArrayList.of(3));
+    assertThat((Object) rows.pollDue(row)).isEqualTo(LongArrayList.of(3));
   }
 
   @ParameterizedTest
@@ -141,7 +141,7 @@ class RowsTest {
     LongArrayList visited = new LongArrayList();
     for (long now = 2; now < slice + 16; now++) {
       rows.moveTo(now);
-      for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {
+      for (LongArrayList due = rows.pollDue(row); due != null; due = rows.pollDue(row)) {
         visited.addAll(due);
       }
       assertThat(now >= slice || rows.size() == 2).isTrue();
@@ -162,7 +162,7 @@ class RowsTest {
     }
     for (long ahead = 1; ahead <= 300; ahead++) {
       rows.moveTo(first + ahead);
-      for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {
+      for (LongArrayList due = rows.pollDue(row); due != null; due = rows.pollDue(row)) {
         for (long key : due.longStream().filter(rows::isDue).toArray()) {
           // A timer that is far off may go off early, and is then set again.
           store(rows, key, 20, key > ahead ? Slices.firstMicro(first + key) : Rows.NEVER);

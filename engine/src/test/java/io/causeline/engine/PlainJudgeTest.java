@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Rows whose shape promises more than their clocks, values or witnesses keep. */
-class AgendaTest {
+/** Triggers that look plain, but whose clocks, values or witnesses do not hold them. */
+class PlainJudgeTest {
   record A(long k, Object v) {}
 
   record B(long k, Object v) {}
