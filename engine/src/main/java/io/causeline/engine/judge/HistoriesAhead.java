@@ -1,50 +1,64 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.Slot;
-import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.EndedHistories;
+import java.util.Arrays;
 
 /**
  * Each start or end of a history is looked up among millions that have ended. This reads those
- * places for a whole slice in one short loop, so that their cache misses overlap.
+ * places for a whole slice in one short loop, so that their cache misses overlap. A wrong place
+ * does no harm.
  */
 public final class HistoriesAhead {
-  private final Plan plan;
+  private static final long NOT_KNOWN = 0;
+  private static final long NONE = 1;
 
-  /** By slot: the code of the history that it starts or ends, or 0. */
+  private final Plan plan;
+  private final RecordTypes types;
+
+  /** By type: the code of a history that it may start or end. */
   private long[] historyOf = new long[0];
 
-  private long[] codes = new long[0];
+  /** For each such event: its key, and then that code. */
+  private long[] pairs = new long[2];
 
-  HistoriesAhead(Plan plan) {
+  private int end;
+
+  HistoriesAhead(Plan plan, RecordTypes types) {
     this.plan = plan;
+    this.types = types;
   }
 
-  /** Takes a slice's cells, each after its key. */
-  public void read(long[] words, int end, EndedHistories ended) {
-    if (ended.size() == 0) {
-      return;
+  /** Takes one event of the slice at hand. */
+  public void add(long key, int type) {
+    long history = type < historyOf.length ? historyOf[type] : NOT_KNOWN;
+    history = history == NOT_KNOWN ? find(type) : history;
+    pairs = end == pairs.length ? Arrays.copyOf(pairs, 2 * end) : pairs;
+    pairs[end] = key;
+    pairs[end + 1] = history;
+    // A branch would often be mispredicted.
+    end += (Long.signum(history ^ NONE) & 1) << 1;
+  }
+
+  private long find(int type) {
+    historyOf = Arrays.copyOf(historyOf, Math.max(historyOf.length, type + 1));
+    historyOf[type] = NONE;
+    for (Route route : plan.routes(types.get(type))) {
+      Slot from = route.slot.check == null ? route.slot.historyFrom : null;
+      historyOf[type] = from == null ? historyOf[type] : from.code;
     }
-    if (historyOf.length <= plan.slots().size()) {
-      historyOf = new long[plan.slots().size() + 1];
-      for (Slot slot : plan.slots()) {
-        historyOf[slot.id] =
-            slot.check == null && slot.historyFrom != null ? slot.historyFrom.code : 0;
-      }
+    return historyOf[type];
+  }
+
+  /** Reads the places of the events that were added since the last call. */
+  public void warm(EndedHistories ended) {
+    for (int at = 0; at < end; at += 2) {
+      pairs[at / 2] = EndedHistories.code(pairs[at], pairs[at + 1]);
     }
-    codes = codes.length <= end / Cell.USES ? new long[2 * (end / Cell.USES + 1)] : codes;
-    int count = 0;
-    for (int cell = 1; cell < end; cell += Cell.length(words[cell]) + 1) {
-      long history = 0;
-      for (int at = cell + Cell.USES; at != cell + Cell.firstReceiveAt(words[cell]); at++) {
-        // An event of two histories warms a wrong place, which does no harm.
-        history |= historyOf[Use.slot(words[at])];
-      }
-      codes[count] = EndedHistories.code(words[cell - 1], history);
-      count += Long.signum(history) & 1;
-    }
-    ended.warm(codes, count);
+    ended.warm(pairs, end / 2);
+    end = 0;
   }
 }

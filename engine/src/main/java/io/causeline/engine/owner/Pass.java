@@ -320,8 +320,8 @@ final class Pass {
     ByteReader in = delivery.cellsOf(scope.partition);
     int receiveWords = worker.read(in);
     setFirstReceives(worker.words, receiveWords / 4, worker.visit.row);
-    int cellWords = worker.group(in, delivery.renumbering());
-    worker.visit.historiesAhead.read(worker.words, cellWords, scope.ended);
+    worker.group(in, delivery.renumbering());
+    worker.visit.historiesAhead.warm(scope.ended);
     addNews(worker, woken);
     int edgeWords = worker.read(in);
     long skew = scope.coverage.clocks.skewSince(moment.previousFrontier());

@@ -109,11 +109,8 @@ final class Worker {
     return count;
   }
 
-  /**
-   * Reads the cells, and groups them by key. They come latest first, and each list earliest first.
-   * Returns how many words they take.
-   */
-  int group(ByteReader in, Renumbering renumbering) {
+  /** Reads the cells, and groups them by key. Each list has the earliest first. */
+  void group(ByteReader in, Renumbering renumbering) {
     int end = read(in);
     int most = end / (1 + Cell.USES) + 1;
     if (keys.length < most) {
@@ -128,6 +125,7 @@ final class Worker {
     for (int cell = 1; cell < end; cell += Cell.length(words[cell]) + 1) {
       renumbering.translate(words, cell, (rule, clock) -> {});
       long key = words[cell - 1];
+      visit.historiesAhead.add(key, Cell.type(words[cell]));
       int slot = (int) key & size - 1;
       while (table[slot] != 0 && keys[table[slot] - 1] != key) {
         slot = slot + 1 & size - 1;
@@ -145,12 +143,11 @@ final class Worker {
     if (keyCount > FEW_KEYS) {
       putLikeKeysTogether();
     }
-    return end;
   }
 
   /**
-   * Cells come node by node. In the order of their clocks, like flows make like rows, which share
-   * an agenda and take the same branches.
+   * Cells come node by node. In the order of their clocks, like flows make like rows, whose
+   * visits take the same branches.
    */
   private void insert(int cell, int group) {
     long clock = words[cell + Cell.CLOCK];

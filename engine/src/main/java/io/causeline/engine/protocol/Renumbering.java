@@ -18,6 +18,10 @@ import java.util.function.IntPredicate;
 public final class Renumbering {
   private int[] types = new int[0];
   private int[] slots = new int[0];
+
+  /** Engines that have had the same versions of the rules number their slots alike. */
+  private boolean slotsAreSame = true;
+
   private final Int2ObjectMap<String> triggerRules = new Int2ObjectOpenHashMap<>();
 
   /** Of the slots that have retired, it names only those that {@code isUsed} takes, by their id. */
@@ -48,6 +52,7 @@ public final class Renumbering {
       Slot slot = plan.named(in.text());
       String rule = in.text();
       renumbering.slots[id] = slot == null ? 0 : slot.id;
+      renumbering.slotsAreSame &= renumbering.slots[id] == id;
       if (slot == null && !rule.isEmpty()) {
         renumbering.triggerRules.put(id, rule);
       }
@@ -63,7 +68,13 @@ public final class Renumbering {
   public void translate(long[] words, int cell, BiConsumer<String, Long> dropped) {
     long head = words[cell];
     words[cell] = Cell.withType(head, types[Cell.type(head)]);
-    for (int at = cell + Cell.USES; at < cell + Cell.firstReceiveAt(head); at++) {
+    if (!slotsAreSame) {
+      translateUses(words, cell, dropped);
+    }
+  }
+
+  private void translateUses(long[] words, int cell, BiConsumer<String, Long> dropped) {
+    for (int at = cell + Cell.USES; at < cell + Cell.firstReceiveAt(words[cell]); at++) {
       int theirs = Use.slot(words[at]);
       words[at] = Use.withSlot(words[at], slots[theirs]);
       if (slots[theirs] == 0 && triggerRules.containsKey(theirs)) {

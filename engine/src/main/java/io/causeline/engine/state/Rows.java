@@ -401,7 +401,9 @@ public final class Rows {
     }
     out.varint(0);
     if (saves) {
-      forgetChanges();
+      // The next changes will be about as many.
+      changed = new LongArrayList(Math.min(changed.size(), blocks.size()));
+      removed = new LongArrayList(Math.min(removed.size(), blocks.size()));
       tracksChanges = true;
     }
   }
