@@ -60,7 +60,9 @@ public final class Counts {
   private @Nullable Check[] routineChecks = new Check[0];
 
   private long[] routine = new long[0];
-  private boolean anyIsPressing;
+
+  /** The rules that may have pressing news. */
+  private final Set<String> pressing = new HashSet<>();
   private long since;
   private boolean lostMatches;
 
@@ -183,7 +185,9 @@ public final class Counts {
         Check check = checks.get(index);
         Total total = total(check.rule.name(), check.countedSince);
         total.isPressing |= unusual != 0 || total.hasFewTriggers();
-        anyIsPressing |= total.isPressing;
+        if (total.isPressing) {
+          pressing.add(check.rule.name());
+        }
         for (int kind = 0; kind < KINDS; kind++) {
           total.add(check.trigger.name, kind, counts[at + kind]);
         }
@@ -295,11 +299,17 @@ public final class Counts {
    */
   public List<Share> takeShares(boolean onlyPressing) {
     List<Share> shares = new ArrayList<>();
-    if (onlyPressing && !anyIsPressing) {
+    if (onlyPressing && pressing.isEmpty()) {
       return shares;
     }
-    anyIsPressing = false;
-    totals().forEach(
+    for (int index = 0; index < routineChecks.length; index++) {
+      Check check = routineChecks[index];
+      if (check != null && (!onlyPressing || pressing.contains(check.rule.name()))) {
+        addRoutine(index);
+      }
+    }
+    pressing.clear();
+    byRule.forEach(
         (rule, total) -> {
           if (total.isPressing || !onlyPressing) {
             total.isPressing = false;

@@ -3,7 +3,6 @@ package io.causeline.engine.judge;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 
@@ -33,6 +32,11 @@ final class Waypoints {
   private int untoldVisits;
   private long reviewedSecond;
 
+  /** By cell: the {@link #mark} of the last row in which it had a use. */
+  private long[] marks = new long[0];
+
+  private long mark;
+
   /** By slot: whether paths from its events are kept. It is empty if none are. */
   private boolean[] keepsPaths = new boolean[0];
 
@@ -53,11 +57,15 @@ final class Waypoints {
     review(now);
     boolean hopsAreSlow = now < key.scope.slowHopsUntil;
     boolean[] bySlot = hopsAreSlow ? needsOrder : keepsPaths;
-    long from = bySlot.length == 0 ? Rows.NEVER : startOfPaths(bySlot, now);
+    if (bySlot.length == 0 && !row.hasUnusedCell()) {
+      return Rows.NEVER;
+    }
+    long first = row.cellCount > CELLS_MAX ? Rows.NEVER : markUsedCells(bySlot);
+    long from = Math.max(first, now - PATH_MICROS_MAX);
     if (from == Rows.NEVER && !row.hasUnusedCell()) {
       return Rows.NEVER;
     }
-    long until = latestClock() + (hopsAreSlow ? SLOW_PAUSE_MAX : PAUSE_MAX);
+    long until = row.latestClock() + (hopsAreSlow ? SLOW_PAUSE_MAX : PAUSE_MAX);
     boolean keepsPath = false;
     for (int number = 0; number < row.cellCount; number++) {
       int cell = row.cellAt(number);
@@ -92,31 +100,23 @@ final class Waypoints {
     }
   }
 
-  private long startOfPaths(boolean[] bySlot, long now) {
+  /** Returns the clock of the first event whose paths are kept. */
+  private long markUsedCells(boolean[] bySlot) {
+    mark++;
+    marks = marks.length < row.length ? new long[2 * row.length] : marks;
     long first = Rows.NEVER;
-    for (int use = 0; use < row.useCount; use++) {
-      if (row.slot(use) < bySlot.length && bySlot[row.slot(use)]) {
-        first = Math.min(first, row.clock(row.cellOf(use)));
+    for (int use = 0; use != row.useCount; use++) {
+      int slot = row.slot(use);
+      if (slot != 0) {
+        int cell = row.cellOf(use);
+        marks[cell] = mark;
+        first = slot < bySlot.length && bySlot[slot] ? Math.min(first, row.clock(cell)) : first;
       }
     }
-    return Math.max(first, now - PATH_MICROS_MAX);
-  }
-
-  private long latestClock() {
-    long latest = 0;
-    for (int number = 0; number < row.cellCount; number++) {
-      latest = Math.max(latest, row.clock(row.cellAt(number)));
-    }
-    return latest;
+    return first;
   }
 
   private boolean isUsed(int cell) {
-    int uses = cell == Row.NO_CELL ? 0 : Cell.uses(row.words[cell]);
-    for (int use = 0; use < uses; use++) {
-      if (Use.slot(row.words[cell + Cell.USES + use]) != 0) {
-        return true;
-      }
-    }
-    return false;
+    return cell != Row.NO_CELL && marks[cell] == mark;
   }
 }
