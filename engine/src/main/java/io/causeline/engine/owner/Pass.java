@@ -399,8 +399,7 @@ final class Pass {
 
   /** For a key whose news all lie past the frontier, so that none can be judged in this slice. */
   private boolean mayPutOffVisit(Row row) {
-    return config.judgesQuickly
-        && row.length < Rows.WORDS_MAX / 3
+    return row.length < Rows.WORDS_MAX / 3
         && !waiting.containsKey(row.key)
         && !rows.isDue(row.key);
   }
