@@ -41,6 +41,7 @@ class PlainJudgeTest {
           1 1 0 | C1 A1 B1 C2 next C1 A1 C2 B1 | H when A() must be followed by B()
           0 1 0 | C1 A1 5 C2                | H when A() must be followed by B()
           0 1 0 | C1 5 B1                   | H when B() must be preceded by A()
+          0 1 0 | A1 C3 C3 C3               | when A() must be followed by Dock(1) sends  B() within 2 steps or 1h
           0 0 1 | C1 5 C2 5 A1              | H when A() must be followed by B()
           0 1 0 | C1 A1 C2 B1 C2            | H when A() must be followed by B()
           1 0 0 | C3 A1 B1 next C3 a1 B1    | when A() then B() must be preceded by C()

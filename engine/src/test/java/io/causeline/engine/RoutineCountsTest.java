@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 /** Once a rule has had many triggers in a partition, its counts reach the totals only when read. */
 class RoutineCountsTest {
   private final Scene scene =
-      new Scene("rule r { when any sends A(k: x) must be followed by any sends B(k: x) within 1s }");
+      new Scene(
+          "rule r { when any sends A(k: x) must be followed by any sends B(k: x) within 1s }");
   private final Entity dock = scene.east.start("Dock", 1);
 
   RoutineCountsTest() throws RuleException {}

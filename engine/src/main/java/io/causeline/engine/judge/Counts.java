@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
@@ -19,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one pass has counted. The totals are part of its state, so they go with it into a checkpoint
@@ -63,6 +63,7 @@ public final class Counts {
 
   /** The rules that may have pressing news. */
   private final Set<String> pressing = new HashSet<>();
+
   private long since;
   private boolean lostMatches;
 
@@ -232,17 +233,19 @@ public final class Counts {
   public void takeEndedClausesFrom(Counts first, Plan plan) {
     totals();
     Arrays.fill(routineChecks, null);
-    first.totals().forEach(
-        (rule, theirs) ->
-            theirs.byClause.forEach(
-                (clause, counts) -> {
-                  if (hasEnded(clause, plan)) {
-                    Total own = total(rule, theirs.installedAt);
-                    for (int kind = 0; kind < KINDS; kind++) {
-                      own.add(clause, kind, counts[kind] - own.of(clause)[kind]);
-                    }
-                  }
-                }));
+    first
+        .totals()
+        .forEach(
+            (rule, theirs) ->
+                theirs.byClause.forEach(
+                    (clause, counts) -> {
+                      if (hasEnded(clause, plan)) {
+                        Total own = total(rule, theirs.installedAt);
+                        for (int kind = 0; kind < KINDS; kind++) {
+                          own.add(clause, kind, counts[kind] - own.of(clause)[kind]);
+                        }
+                      }
+                    }));
     forUnsettledOfEnded(plan, (end, check, kind, amount) -> add(end, check, kind, -amount));
     first.forUnsettledOfEnded(plan, this::add);
   }

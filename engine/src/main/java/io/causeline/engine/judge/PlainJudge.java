@@ -1,14 +1,14 @@
 package io.causeline.engine.judge;
 
-import java.util.Objects;
-import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.judge.EncodedValues.Layout;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
+import java.util.Objects;
 
 /**
  * The shortest path, for a {@linkplain Check#isPlain plain} clause's trigger that has no event yet,
@@ -87,7 +87,8 @@ final class PlainJudge {
     long due = Rows.NEVER;
     if (check.hasTime) {
       due = lifecycle.judge.closesAt(check, row.clock(cell));
-    } else if (!isStartedAndNotEnded(check) || ((isNew || hasNews(check, cell)) && !sawAllEnds(check, cell))) {
+    } else if (!isStartedAndNotEnded(check)
+        || ((isNew || hasNews(check, cell)) && !sawAllEnds(check, cell))) {
       return QuickJudge.UNSURE;
     }
     if (due <= frontier) {
@@ -100,7 +101,8 @@ final class PlainJudge {
   }
 
   private boolean hasNews(Check check, int cell) {
-    return row.is(cell, Cell.NEW) || key.lifetime(Objects.requireNonNull(check.historyFrom)).hasNews;
+    return row.is(cell, Cell.NEW)
+        || key.lifetime(Objects.requireNonNull(check.historyFrom)).hasNews;
   }
 
   /** Without its start, a history may have ended long ago. */

@@ -1,10 +1,10 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;

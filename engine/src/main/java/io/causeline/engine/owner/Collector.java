@@ -121,8 +121,8 @@ final class Collector {
       List<ViolatedTrigger> violated,
       List<String> cleared) {
     for (Waiting key : pass.asking) {
- questions.ask(key, situation);
-}
+      questions.ask(key, situation);
+    }
     pass.asking.clear();
     Output output = pass.scope.output;
     reports.addAll(output.reports);

@@ -1,14 +1,12 @@
 package io.causeline.engine.owner;
 
-import java.util.ArrayList;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.order.Graph;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * Bounds the heap that the records take which a monitor's waiting keys have fetched. They may have

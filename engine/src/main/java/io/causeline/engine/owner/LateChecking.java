@@ -367,7 +367,8 @@ final class LateChecking {
     boolean anyIsSilent = false;
     long lackedUntil = 0;
     Debts debts = partition.debts;
-    for (Debt debt : debts.owesAny() ? debts.owed().filter(Debt::isOfNode).toList() : List.<Debt>of()) {
+    for (Debt debt :
+        debts.owesAny() ? debts.owed().filter(Debt::isOfNode).toList() : List.<Debt>of()) {
       lackedUntil = Math.max(lackedUntil, debt.until());
       anyIsSilent |= debt.wasSilent() && hasStatus(debt.node, NodeState.Status.SILENT);
       if (debt.wasSilent() && hasStatus(debt.node, NodeState.Status.LIVE)) {

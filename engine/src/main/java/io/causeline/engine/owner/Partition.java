@@ -1,7 +1,5 @@
 package io.causeline.engine.owner;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EndedRule;
@@ -13,6 +11,8 @@ import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.Slices;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.causeline.engine.owner;
 
-import java.util.Collection;
-import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -10,6 +8,7 @@ import io.causeline.engine.judge.Visit;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.NodesById;
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Residences;
@@ -25,10 +24,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** One partition's way through the slices. One thread works on it at a time. */
 final class Pass {
@@ -399,9 +398,7 @@ final class Pass {
 
   /** For a key whose news all lie past the frontier, so that none can be judged in this slice. */
   private boolean mayPutOffVisit(Row row) {
-    return row.length < Rows.WORDS_MAX / 3
-        && !waiting.containsKey(row.key)
-        && !rows.isDue(row.key);
+    return row.length < Rows.WORDS_MAX / 3 && !waiting.containsKey(row.key) && !rows.isDue(row.key);
   }
 
   private void sweep(Worker worker, LongSet woken) {

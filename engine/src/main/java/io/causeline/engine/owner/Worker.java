@@ -146,8 +146,8 @@ final class Worker {
   }
 
   /**
-   * Cells come node by node. In the order of their clocks, like flows make like rows, whose
-   * visits take the same branches.
+   * Cells come node by node. In the order of their clocks, like flows make like rows, whose visits
+   * take the same branches.
    */
   private void insert(int cell, int group) {
     long clock = words[cell + Cell.CLOCK];

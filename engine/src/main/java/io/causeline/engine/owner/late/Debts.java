@@ -231,7 +231,8 @@ public final class Debts {
 
   /** Whether a late pass from {@link #start} would pay something now. */
   public boolean isWorthALatePass(long frontier) {
-    return !others.isEmpty() && others.stream()
+    return !others.isEmpty()
+        && others.stream()
             .anyMatch(it -> it.state == State.DUE && frontier - it.until >= CALM_MICROS)
         && Objects.requireNonNull(start()).slice < stopsAt();
   }
