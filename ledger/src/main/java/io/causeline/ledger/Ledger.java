@@ -55,6 +55,9 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   StoredFindings archiveFromNow();
 
+  /** The same with no proof, so it may be out of date. It adds no entry to the log. */
+  StoredFindings archiveAsHeld();
+
   /**
    * Stores findings. Unlike other writes, it is retried for as long as the ledger is open, so that
    * no later {@code checkedThrough} overtakes it. The caller bounds how many are outstanding. It is

@@ -207,6 +207,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public StoredFindings archiveAsHeld() {
+    return new CurrentArchive(this::query, meanwhile -> {});
+  }
+
+  @Override
   public CompletableFuture<Void> submit(Findings findings, Series series, long goodThrough) {
     long fullSince = view().storage().fullSince();
     FindingsSplitter.Commands commands =

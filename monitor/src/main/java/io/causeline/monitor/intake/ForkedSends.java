@@ -29,6 +29,10 @@ import java.util.concurrent.Executor;
  */
 final class ForkedSends {
   private static final long LOOK_EVERY_MICROS = 2_000_000;
+
+  /** While reports only join the groups that are known. */
+  private static final long SAME_GROUPS_LOOK_EVERY_MICROS = 6_000_000;
+
   private static final long UNCHANGED_LOOK_EVERY_MICROS = 60_000_000;
   private static final Duration KEPT = Duration.ofDays(7);
   private static final int GROUPS_MAX = 64;
@@ -42,6 +46,7 @@ final class ForkedSends {
   /** Only the reader uses this. */
   private Map<String, List<ForkedSend>> byGroup = Map.of();
 
+  private volatile long everyMicros = LOOK_EVERY_MICROS;
   private volatile List<ForkedSend> known = List.of();
 
   /** {@code reader} may wait for the ledger. */
@@ -52,7 +57,7 @@ final class ForkedSends {
 
   /** Returns those that are known so far, and looks for more if it is time. It never waits. */
   List<ForkedSend> latest(long storedReports, long now) {
-    long every = storedReports == reports ? UNCHANGED_LOOK_EVERY_MICROS : LOOK_EVERY_MICROS;
+    long every = storedReports == reports ? UNCHANGED_LOOK_EVERY_MICROS : everyMicros;
     if (look.isDone() && Math.abs(now - lookedAt) >= every && storedReports + reports > 0) {
       lookedAt = now;
       reports = storedReports;
@@ -62,13 +67,14 @@ final class ForkedSends {
   }
 
   private void read(Instant since) {
-    StoredFindings stored = ledger.archive();
+    StoredFindings stored = ledger.archiveAsHeld();
     Map<String, List<ForkedSend>> found = new HashMap<>();
     stored.groups().stream()
         .filter(group -> group.last().isAfter(since) && isOpen(group))
         .sorted(Comparator.comparing(Group::last).reversed())
         .limit(GROUPS_MAX)
         .forEach(group -> found.put(group.id(), forksOf(group, stored)));
+    everyMicros = found.keySet().equals(byGroup.keySet()) ? SAME_GROUPS_LOOK_EVERY_MICROS : LOOK_EVERY_MICROS;
     byGroup = found;
     known =
         found.values().stream()

@@ -18,6 +18,11 @@ public final class Lookout implements WorkGuard {
   /** A thread needs several times as long to fill the smallest heap. */
   private static final long LOOK_EVERY_MICROS = 10_000;
 
+  /** A larger heap takes longer to fill, so each further look would be a wasted waking. */
+  private static final long SMALLEST_HEAP_BYTES = 256 << 20;
+
+  private static final int PERIODS_MAX = 10;
+
   private final Surroundings around;
   private final Runaways runaways;
   private final Map<Thread, WatchedHand> hands = new ConcurrentHashMap<>();
@@ -75,9 +80,9 @@ public final class Lookout implements WorkGuard {
       // Only a restart ends a thread. The wait lets the warning reach the disk and the others.
       around.counters().bug(new InternalError(stalled + " does not end"));
     }
-    return isBusy || !Surroundings.isIdle(around.ledger().view())
-        ? LOOK_EVERY_MICROS
-        : 5 * LOOK_EVERY_MICROS;
+    int periodsMin = isBusy || !Surroundings.isIdle(around.ledger().view()) ? 1 : 5;
+    long periods = Math.min(PERIODS_MAX, free / SMALLEST_HEAP_BYTES);
+    return Math.max(periodsMin, periods) * LOOK_EVERY_MICROS;
   }
 
   /** A stalled monitor still votes and stores, so it stays while the majority needs it. */

@@ -44,6 +44,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public StoredFindings archiveAsHeld() {
+    return archive();
+  }
+
+  @Override
   public StoredFindings archive() {
     throw new UnsupportedOperationException();
   }
