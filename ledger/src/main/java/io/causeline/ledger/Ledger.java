@@ -31,6 +31,14 @@ public interface Ledger extends Changes, AutoCloseable {
   /** The time between two entries while all monitors {@link #useLongRounds}. */
   long LONG_ROUND_MICROS = 400_000;
 
+  /**
+   * How long it is from a cluster time until all monitors send the writes of a long round. That is
+   * a little after the round's end, so its entry comes when the round's pieces have been stored.
+   */
+  static long microsUntilLongRoundIsSent(long time) {
+    return LONG_ROUND_MICROS - Math.floorMod(time - 40_000, LONG_ROUND_MICROS);
+  }
+
   /** Says whether this monitor's findings may wait twice as long as usual to share an entry. */
   void useLongRounds(boolean longRounds);
 

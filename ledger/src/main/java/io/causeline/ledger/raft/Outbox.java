@@ -29,14 +29,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Writes that are not urgent go in rounds. Every monitor holds them for the same time after it
  * has applied an entry, so all send at about the same moment, and the leader need not wait long to
- * put them in one entry.
+ * put them in one entry. Long rounds go by cluster time instead, as the agents' batches do.
  */
 public final class Outbox {
   public static final byte[] BARRIER = Codec.write(new Command.Barrier());
   public static final int BATCH_BYTES = 1 << 20;
   public static final int COMMAND_BYTES_MAX = 3 << 20;
   static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(165);
-  static final long LONG_HOLD_NANOS = HOLD_NANOS + Ledger.LONG_ROUND_MICROS * 1_000 / 2;
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RESEND_NANOS_MAX = TimeUnit.SECONDS.toNanos(8);
 
@@ -72,6 +71,7 @@ public final class Outbox {
   private final Courier courier;
   private final DelayedTasks timers;
   private final LongSupplier nanos;
+  private final LongSupplier clusterTime;
   private final Deque<Write> queued = new ArrayDeque<>();
   private final List<Write> out = new ArrayList<>();
   private long number;
@@ -81,20 +81,26 @@ public final class Outbox {
   private Urgency sentWith = Urgency.ROUTINE;
   private boolean full;
   private long heldSinceNanos;
-  private volatile long holdNanos = HOLD_NANOS;
+  private long longRoundEndsAtNanos;
+  private volatile boolean longRounds;
   private boolean waitingForHold;
   private CompletableFuture<byte[]> delivery = CompletableFuture.completedFuture(PeerCalls.NOTHING);
   private volatile long outSinceNanos;
 
-  public Outbox(Courier courier, DelayedTasks timers, LongSupplier nanos) {
+  public Outbox(Courier courier, DelayedTasks timers, LongSupplier nanos, LongSupplier clusterTime) {
+    this.clusterTime = clusterTime;
     this.nanos = nanos;
-    heldSinceNanos = nanos.getAsLong() - LONG_HOLD_NANOS;
+    heldSinceNanos = nanos.getAsLong() - HOLD_NANOS;
     this.courier = courier;
     this.timers = timers;
   }
 
   /** A write whose result is completed by someone else before it is sent is dropped. */
   public void add(Write write) {
+    if (queued.isEmpty()) {
+      long left = longRounds ? Ledger.microsUntilLongRoundIsSent(clusterTime.getAsLong()) : 0;
+      longRoundEndsAtNanos = nanos.getAsLong() + left * 1_000;
+    }
     Urgency urgency = write.urgency();
     if (urgency == Urgency.FIRST) {
       queued.addFirst(write);
@@ -112,8 +118,7 @@ public final class Outbox {
   }
 
   public void onApplied(Map<Long, Receipt> sessions) {
-    // Monitors whose long holds began with different entries would otherwise stay out of step.
-    if (holdLeftNanos() <= 0 || (holdNanos == LONG_HOLD_NANOS && queued.isEmpty())) {
+    if (nanos.getAsLong() - heldSinceNanos >= HOLD_NANOS) {
       heldSinceNanos = nanos.getAsLong();
     }
     Receipt receipt = sessions.get(session);
@@ -138,7 +143,7 @@ public final class Outbox {
 
   /** For any thread. */
   public void useLongRounds(boolean longRounds) {
-    holdNanos = longRounds ? LONG_HOLD_NANOS : HOLD_NANOS;
+    this.longRounds = longRounds;
   }
 
   /** Sends what is due. */
@@ -217,7 +222,7 @@ public final class Outbox {
   }
 
   private long holdLeftNanos() {
-    return heldSinceNanos + holdNanos - nanos.getAsLong();
+    return (longRounds ? longRoundEndsAtNanos : heldSinceNanos + HOLD_NANOS) - nanos.getAsLong();
   }
 
   private void endHold() {

@@ -104,7 +104,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final @Nullable Renewal renewal;
   private final Observer observer;
   private final Supervisor supervisor;
-  private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime);
+  private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime, this::clusterTime);
 
   /** The instance that has seen a write of its own come back, and so has caught up. */
   private @Nullable RaftInstance provenInstance;
@@ -225,6 +225,10 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
           enqueue(new Outbox.Write(json, urgency, new CompletableFuture<>(), series, goodThrough)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private long clusterTime() {
+    return config.clock().getAsLong();
   }
 
   @Override

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class OutboxTest implements Outbox.Courier {
   private long now = 1;
   private final List<Runnable> timers = new ArrayList<>();
-  private final Outbox outbox = new Outbox(this, (nanos, task) -> timers.add(task), () -> now);
+  private final Outbox outbox = new Outbox(this, (nanos, task) -> timers.add(task), () -> now, () -> now / 1_000);
   private final List<Integer> batchSizes = new ArrayList<>();
 
   @Test
@@ -34,33 +34,18 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Test
-  void inALongRoundWritesWaitLonger() {
+  void aLongRoundEndsByClusterTimeWhateverEntriesCome() {
     outbox.useLongRounds(true);
+    now = 1_250_000_000;
+    add(false);
+    now = 1_639_000_000;
     outbox.onApplied(Map.of());
     add(false);
-    now += Outbox.HOLD_NANOS;
-    outbox.pump();
     assertThat(batchSizes).isEmpty();
 
-    now += Outbox.LONG_HOLD_NANOS - Outbox.HOLD_NANOS;
+    now = 1_640_000_000;
     timers.remove(0).run();
-    assertThat(batchSizes).containsExactly(1);
-  }
-
-  @Test
-  void aLongRoundBeginsAnewWithEachEntryUntilAWriteWaits() {
-    outbox.useLongRounds(true);
-    outbox.onApplied(Map.of());
-    now += Outbox.HOLD_NANOS;
-    outbox.onApplied(Map.of());
-    add(false);
-    now += Outbox.LONG_HOLD_NANOS - 1;
-    outbox.onApplied(Map.of());
-    assertThat(batchSizes).isEmpty();
-
-    now++;
-    timers.remove(0).run();
-    assertThat(batchSizes).containsExactly(1);
+    assertThat(batchSizes).containsExactly(2);
   }
 
   @Test

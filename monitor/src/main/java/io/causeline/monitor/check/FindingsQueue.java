@@ -233,10 +233,11 @@ final class FindingsQueue {
     long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
     boolean gathering =
         gathers && !secondBegins && !late && unsentBytes < Math.min(bytesMax(), ROOM_BYTES_MIN) / 2;
-    // With other writers' entries, a round may never grow old.
+    // A long turn may have passed over the round's end.
     boolean awaitsEnd = round == Round.EARLY_IN_LONG && now - writtenAt < Ledger.LONG_ROUND_MICROS;
+    boolean lastCall = round == Round.LATE_IN_LONG && !reports.isEmpty();
     if (isEmpty()
-        || ((now - writtenAt < period || gathering || awaitsEnd) && !hurried)
+        || (((now - writtenAt < period && !lastCall) || gathering || awaitsEnd) && !hurried)
         || writes.size() >= WRITES_MAX
         || writes.stream().anyMatch(write -> write.done().isDone() && !isOver(write))) {
       return;

@@ -55,8 +55,8 @@ public final class KeyStage {
   /** A question takes one round of reading, and its answer another. */
   private static final int ROUNDS_PER_RESTING_TURN = 2;
 
-  /** Findings gather for this long after an entry, so that a long round has one write of them. */
-  private static final long GATHERING_MICROS = Ledger.LONG_ROUND_MICROS * 3 / 4;
+  /** Findings gather until a long round has this much left, which holds two resting turns. */
+  private static final long END_OF_ROUND_MICROS = 70_000;
 
   private final Surroundings around;
   private final Supplier<Assignment> assignment;
@@ -196,7 +196,7 @@ public final class KeyStage {
       mailbox.drainTo((from, message) -> {});
     }
     long now = around.monotonic().getAsLong();
-    findingsQueue.send(now, idle, placeInRound(view));
+    findingsQueue.send(now, idle, placeInRound());
     // While the ledger is slow for all, moving partitions would only add to the work.
     stuck = findingsQueue.isStuck(now) && around.clock().now() - view.rosterTime() < Timing.RETRY;
     partitions.saveStored();
@@ -208,13 +208,13 @@ public final class KeyStage {
   }
 
   /** It also tells the ledger. A monitor that needs short rounds brings them about for all. */
-  private FindingsQueue.Round placeInRound(View view) {
+  private FindingsQueue.Round placeInRound() {
     boolean isLong = calm.getAsBoolean() && checkedLate == 0 && findingsQueue.hasLittle();
     around.ledger().useLongRounds(isLong);
     if (!isLong) {
       return FindingsQueue.Round.SHORT;
     }
-    return around.clock().now() - view.rosterTime() < GATHERING_MICROS
+    return Ledger.microsUntilLongRoundIsSent(around.clock().now()) > END_OF_ROUND_MICROS
         ? FindingsQueue.Round.EARLY_IN_LONG
         : FindingsQueue.Round.LATE_IN_LONG;
   }

@@ -68,7 +68,7 @@ class FindingsQueueTest {
   }
 
   @Test
-  void findingsLeaveThoughOtherWritersKeepEveryRoundYoung() {
+  void findingsLeaveThoughEveryTurnMissesItsRoundsEnd() {
     round = FindingsQueue.Round.EARLY_IN_LONG;
     Report report = Samples.report("rule", Instant.EPOCH, 3);
     IntStream.range(0, 9).forEach(time -> tick(List.of(report), List.of(), time));
