@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.Slices;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -29,7 +30,7 @@ public interface Ledger extends Changes, AutoCloseable {
   long WRITE_MILLIS = 10_000;
 
   /** The time between two entries while all monitors {@link #useLongRounds}. */
-  long LONG_ROUND_MICROS = 400_000;
+  long LONG_ROUND_MICROS = Slices.IN_A_LONG_ROUND * Slices.MICROS;
 
   /**
    * How long it is from a cluster time until all monitors send the writes of a long round. That is

@@ -203,6 +203,7 @@ public final class Stages {
     List<MonitorState> live = new ArrayList<>(List.of(standing()));
     around.peers().live().forEach(peer -> live.add(peer.standing()));
     calm = Calm.holds(around.ledger().view(), live, around.clock().now());
+    intake.useLongRounds(calm);
   }
 
   /** Whether a recovery has begun another history than theirs. Any thread may ask. */

@@ -7,6 +7,9 @@ public final class Slices {
   /** The ledger's time moves once in so many slices, so agents send as many at a time. */
   public static final int IN_A_ROUND = 2;
 
+  /** The same while the cluster is calm. */
+  public static final int IN_A_LONG_ROUND = 4;
+
   private Slices() {}
 
   /** The slice that holds a time. */
@@ -22,9 +25,9 @@ public final class Slices {
     return (slice + 1) * MICROS - 1;
   }
 
-  /** Whether a slice ends with this microsecond, and its round goes on. */
-  public static boolean endsWithinRound(long micros) {
-    return (micros + 1) % MICROS == 0 && (micros + 1) % (IN_A_ROUND * MICROS) != 0;
+  /** Whether a slice ends with this microsecond, and its round of so many slices goes on. */
+  public static boolean endsWithinRound(long micros, int slices) {
+    return (micros + 1) % MICROS == 0 && (micros + 1) % (slices * MICROS) != 0;
   }
 
   /** The last slice that ends at or before a time. */

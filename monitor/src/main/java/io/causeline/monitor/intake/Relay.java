@@ -49,7 +49,7 @@ public final class Relay {
   private final Long2ObjectMap<Unconfirmed> byKey = new Long2ObjectOpenHashMap<>();
   private final Map<String, ByteWriter> confirmations = new LinkedHashMap<>();
   private final Map<String, Link> links = new HashMap<>();
-  private final @Nullable Order[] latestOrders = new Order[2 * Slices.IN_A_ROUND];
+  private final @Nullable Order[] latestOrders = new Order[2 * Slices.IN_A_LONG_ROUND];
   private long bytes;
   private long copiesSent;
   private boolean congested;

@@ -2,6 +2,7 @@ package io.causeline.recorder.shipper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.spool.Spool;
@@ -17,6 +18,7 @@ class RoundsTest {
   private final Spool spool = new Spool(Spool.BYTES_MIN);
   private final Pings pings = new Pings(spool);
   private final BatchWriter writer = new BatchWriter(1);
+  private boolean longRounds;
   private long now = 900 * MILLI;
   private final MeasuredClock clock = new MeasuredClock(() -> now, now / 1000);
 
@@ -35,6 +37,24 @@ class RoundsTest {
     assertThat(mayLeaveAfter(100)).isEqualTo(1);
     make(Slices.lastMicro(11));
     assertThat(mayLeaveAfter(100)).isEqualTo(3);
+  }
+
+  @Test
+  void fourLeaveTogetherForAsLongAsTheMonitorAllowsIt() {
+    longRounds = true;
+    assertThat(leaveAfterEach(9, 19)).containsExactly(1L, 1L, 3L, 3L, 3L, 3L, 7L, 7L, 7L, 7L, 11L);
+    longRounds = false;
+    assertThat(leaveAfterEach(20, 25)).containsExactly(11L, 11L, 11L, 15L, 15L, 17L);
+  }
+
+  private long[] leaveAfterEach(int firstSlice, int lastSlice) {
+    return LongStream.rangeClosed(firstSlice, lastSlice)
+        .map(
+            slice -> {
+              make(Slices.lastMicro(slice));
+              return mayLeaveAfter(100);
+            })
+        .toArray();
   }
 
   @Test
@@ -62,7 +82,7 @@ class RoundsTest {
     now += millis * MILLI;
     AgentMessage.Ping ping = pings.due(clock, now);
     if (ping != null) {
-      pings.answered(new AgentMessage.Pong(ping.nonce(), now / 1000, 0), clock, now);
+      pings.answered(new AgentMessage.Pong(ping.nonce(), now / 1000, 0, 0, longRounds), clock, now);
     }
     return pings.confirmed();
   }

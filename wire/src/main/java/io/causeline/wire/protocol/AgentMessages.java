@@ -24,7 +24,7 @@ public final class AgentMessages {
    * Monitors take agents of this version only. Raise it also when a release corrects what agents
    * record: an older agent cannot declare what it does not know that it misses.
    */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   public static final int LENGTH_BYTES = 4;
   public static final int MAX_BODY_BYTES = 4 << 20;
@@ -133,6 +133,7 @@ public final class AgentMessages {
       out.writeLong(pong.time());
       out.writeLong(pong.error());
       out.writeLong(pong.heldMicros());
+      out.writeBoolean(pong.longRounds());
     } else if (message instanceof AgentMessage.Hello hello) {
       out.writeByte(HELLO);
       out.writeInt(MAGIC);
@@ -198,7 +199,7 @@ public final class AgentMessages {
       case RESEND -> new AgentMessage.Resend(in.readLong());
       case PING -> new AgentMessage.Ping(in.readLong());
       case PONG ->
-          new AgentMessage.Pong(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+          new AgentMessage.Pong(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
       case HELLO -> readHello(in);
       case WELCOME ->
           new AgentMessage.Welcome(

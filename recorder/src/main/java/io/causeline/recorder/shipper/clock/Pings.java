@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.clock;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.shipper.spool.Batches;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/times-bounded-from-both-sides.md.
  */
 public final class Pings {
-  private static final long PING_EVERY = MILLISECONDS.toNanos(250);
+  /** A ping waits this much longer than a round for batches that it could confirm. */
+  private static final long PING_SLACK = MILLISECONDS.toNanos(50);
+
   private static final int QUICK_PINGS = 4;
 
   /** A busy machine's pings are often slower than its best by less than this. */
@@ -64,6 +67,7 @@ public final class Pings {
   private long answeredAt;
   private boolean holdsBack;
   private long pingAt;
+  private int slicesInRound = Slices.IN_A_ROUND;
 
   public Pings(Batches spool) {
     this.spool = spool;
@@ -111,7 +115,7 @@ public final class Pings {
     if ((asked == spool.next() || waitsForNext(asked)) && now - pingAt < 0) {
       return null;
     }
-    pingAt = now + PING_EVERY;
+    pingAt = now + MICROSECONDS.toNanos(slicesInRound * Slices.MICROS) + PING_SLACK;
     unanswered.addLast(new Sent(clock.localNanos(), spool.next()));
     return new AgentMessage.Ping(unanswered.getLast().nonce());
   }
@@ -122,8 +126,8 @@ public final class Pings {
    */
   private boolean waitsForNext(long batch) {
     return batch > 0
-        && spool.next() - batch < Slices.IN_A_ROUND
-        && Slices.endsWithinRound(spool.watermark());
+        && spool.next() - batch < slicesInRound
+        && Slices.endsWithinRound(spool.watermark(), slicesInRound);
   }
 
   public void answered(AgentMessage.Pong pong, MeasuredClock clock, long now) {
@@ -150,6 +154,9 @@ public final class Pings {
     }
     boolean inDoubt = doubt == Doubt.AWAITING_BETTER;
     holdsBack = watch.isUndecided() || inDoubt;
+    // A clock that is in any doubt is measured as often as ever.
+    boolean mayRest = pong.longRounds() && !holdsBack && error == 0;
+    slicesInRound = mayRest ? Slices.IN_A_LONG_ROUND : Slices.IN_A_ROUND;
     confirmed = holdsBack ? confirmed : answeredFor;
     // A monitor that read one ping late is running now, so this is the best time for the next.
     boolean asksAgain = inDoubt && unanswered.isEmpty() && received - pong.nonce() > DOUBT_IGNORED;

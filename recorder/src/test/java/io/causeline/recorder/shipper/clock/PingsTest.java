@@ -229,7 +229,7 @@ class PingsTest {
         long time = clusterMicros - staleMicros + error;
         var pong =
             new AgentMessage.Pong(
-                unanswered.remove().ping.nonce(), time, error, heldMillis * 1000L);
+                unanswered.remove().ping.nonce(), time, error, heldMillis * 1000L, false);
         answers.add(new Answer(Math.max(answersFrom, millis + delayMillis), pong));
       }
       while (!answers.isEmpty() && answers.element().arrivesAt() <= millis) {
