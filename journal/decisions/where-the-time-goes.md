@@ -1,0 +1,76 @@
+# Where the time goes
+
+## The instrument
+
+Every monitor notes when each [phase](../../engine/src/main/java/io/causeline/engine/host/Phase.java) of a slice ends, in a ring of 65,536 entries: one for each piece, partition or report.
+`GET /api/v1/phases` gives those, with what Linux has counted for each thread. `bench/phases` reads all monitors, local or not, and prints the tables below. `PHASES=1 bench/monitors` ends with it.
+
+- A time is counted from the slice's end, in cluster time. "Half", "90%" and "last" rank the nodes, partitions or monitors of one slice, and the table has the median slice.
+- **Computing, sending and disk** are the processor time of the threads that do those, their system calls included. The ledger counts as computing.
+- **Waiting for the disk** is the time in the turns of the log, the archive and the checkpoints in which they neither ran nor stood in a run queue. The ledger's syncs are not in it.
+- **Waiting for a core** is the time in run queues, summed over all threads.
+
+## The first table
+
+`PHASES=1 bench/monitors 1500000 400 75` at 76e28096: the full reference load, on five monitors that share a quiet virtual machine of 32 cores with the simulator. It is one run, of which these are the last 22 s, or 203 slices.
+All 4,071 violations were reported in time, with no gap.
+
+| Phase ends, in ms | Of | Half | 90% | Last | Last, in the worst 1% of slices | It waited for |
+|---|---|---|---|---|---|---|
+| The pieces have arrived | 400 nodes | 142 | 145 | 147 | 179 | The agents' round of 200 ms, then a ping that a majority confirms |
+| They are stored thrice | 400 nodes | 144 | 162 | 163 | 204 | A round of the sockets, 20 ms |
+| The ledger has passed the slice | 5 monitors | 147 | 150 | 150 | 375 | Its next entry |
+| The slice is sealed | Its owner | | | 172 | 370 | The later of those two |
+| It is linked | Its owner | | | 226 | 422 | Nothing: 54 ms of work on one thread |
+| Its cells are sent | Its owner | | | 307 | 507 | Witnesses from earlier slices: two exchanges of 40 ms |
+| Every partition has taken it | 5 monitors | 456 | 462 | 462 | 663 | The next slice, since clocks have errors |
+| It is judged | 60 partitions | 705 | 872 | 1,129 | 1,573 | 200 ms for step windows, and then keys' questions |
+| Its coverage is stored and read | 5 monitors | 1,567 | 1,575 | 1,575 | 1,972 | The last partition, and then the ledger's next entry |
+
+| A report, from its violation's settling | Typical | Slowest 1% |
+|---|---|---|
+| It is made | 727 ms | 1,440 ms |
+| It is acknowledged | 1,175 ms | 1,960 ms |
+
+| A monitor's time, in cores | Computing | Sending | Disk | Waiting for the disk | Waiting for a core | Idle, of its 6.4 cores |
+|---|---|---|---|---|---|---|
+| The leader | 0.46 | 0.12 | 0.05 | 0.01 | 0.36 | 90% |
+| Each of the others | 0.41 to 0.42 | 0.11 to 0.12 | 0.05 | 0.01 | 0.29 to 0.30 | 91% |
+
+| Threads | Limit, ns a message | Measured | Wakings a second |
+|---|---|---|---|
+| Judging | 65 | 495 | 368 |
+| Linking and answers | 90 | 414 | 402 |
+| Between monitors | 95 | 238 | 1,105 |
+| Agents | 45 | 153 | 901 |
+| The archive | 20 | 100 | 135 |
+| The log, and storing checkpoints | 55 | 59 | 232 |
+| The ledger, the API and the lookout | 0 | 276 | 2,067 |
+| The compilers, in the second minute | 0 | 204 | 3,529 |
+| The collector | 0 | 19 | 56 |
+| **All** | **370** | **1,960**, of which 279 in the kernel | |
+
+Monitors sent each other 84 bytes for a message: 29 of pieces, 26 of cells and answers, 23 of checkpoints and 6 others. They wrote 133.
+
+## The limit
+
+[The roofline](roofline.md) counts 370 ns for a message, from timed loops and the bytes and cache misses that each stage cannot avoid. So a slice of 150,000 messages needs **55 ms of processor time, and took 294.**
+
+Spread over 32 cores, those 55 ms would pass in 2. A slice also needs two entries of the ledger, each with a sync of [about 4 ms](file-cache.md), and a dozen hops that take under 1 ms together.
+So it could be covered **about 11 ms after its end, and took 1,575.**
+
+## Why the last were last
+
+**The monitors mostly wait, and by choice.** Of those 1,575 ms, about 100 are work. The rest is rounds, each of which [saves processor time](calm-rounds.md), and the margins for clocks and step windows.
+The job's measure is processor time, and its limit on delay is 2 s, so delay is spent until that limit.
+
+No machine was slow. Each monitor was the last in at most 30% of the slices, where chance gives 20%, and no node or partition in over 7%.
+
+The one long tail is judging's: 257 ms from 90% of the partitions to the last. A partition vouches for a time only when all its keys have their answers, and a report's chain takes seven or more rounds of questions, at 40 ms each.
+That reason is from [an earlier count](cold-monitors.md) and the reports' own delays. The instrument does not follow single keys.
+
+Threads stood in run queues for half as long as they ran, on a machine that was mostly idle. We take that for the time that an idle virtual core needs to wake.
+
+## What we chose from it
+
+The stages with a limit of 0 took a quarter of the time, and two thirds of the wakings. [Fixed costs](fixed-costs.md) has what was done about them.
