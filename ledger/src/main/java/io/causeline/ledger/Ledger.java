@@ -1,12 +1,12 @@
 package io.causeline.ledger;
 
-import io.causeline.wire.Slices;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerNews;
 import io.causeline.wire.Deploy;
 import io.causeline.wire.Sighting;
+import io.causeline.wire.Slices;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -87,7 +87,8 @@ public final class Outbox {
   private CompletableFuture<byte[]> delivery = CompletableFuture.completedFuture(PeerCalls.NOTHING);
   private volatile long outSinceNanos;
 
-  public Outbox(Courier courier, DelayedTasks timers, LongSupplier nanos, LongSupplier clusterTime) {
+  public Outbox(
+      Courier courier, DelayedTasks timers, LongSupplier nanos, LongSupplier clusterTime) {
     this.clusterTime = clusterTime;
     this.nanos = nanos;
     heldSinceNanos = nanos.getAsLong() - HOLD_NANOS;

@@ -104,7 +104,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final @Nullable Renewal renewal;
   private final Observer observer;
   private final Supervisor supervisor;
-  private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime, this::clusterTime);
+  private final Outbox outbox =
+      new Outbox(new ToLeader(), events, System::nanoTime, this::clusterTime);
 
   /** The instance that has seen a write of its own come back, and so has caught up. */
   private @Nullable RaftInstance provenInstance;

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class OutboxTest implements Outbox.Courier {
   private long now = 1;
   private final List<Runnable> timers = new ArrayList<>();
-  private final Outbox outbox = new Outbox(this, (nanos, task) -> timers.add(task), () -> now, () -> now / 1_000);
+  private final Outbox outbox =
+      new Outbox(this, (nanos, task) -> timers.add(task), () -> now, () -> now / 1_000);
   private final List<Integer> batchSizes = new ArrayList<>();
 
   @Test

@@ -74,7 +74,8 @@ final class ForkedSends {
         .sorted(Comparator.comparing(Group::last).reversed())
         .limit(GROUPS_MAX)
         .forEach(group -> found.put(group.id(), forksOf(group, stored)));
-    everyMicros = found.keySet().equals(byGroup.keySet()) ? SAME_GROUPS_LOOK_EVERY_MICROS : LOOK_EVERY_MICROS;
+    everyMicros =
+        found.keySet().equals(byGroup.keySet()) ? SAME_GROUPS_LOOK_EVERY_MICROS : LOOK_EVERY_MICROS;
     byGroup = found;
     known =
         found.values().stream()

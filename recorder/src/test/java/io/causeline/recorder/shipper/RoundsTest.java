@@ -2,13 +2,13 @@ package io.causeline.recorder.shipper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.Slices;
 import io.causeline.wire.batch.BatchWriter;
 import io.causeline.wire.protocol.AgentMessage;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** When batches may leave. Slices 10 and 11 are one round. */

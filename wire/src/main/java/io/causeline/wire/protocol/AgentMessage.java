@@ -1,7 +1,7 @@
 package io.causeline.wire.protocol;
 
-import io.causeline.wire.Slices;
 import io.causeline.wire.Deploy;
+import io.causeline.wire.Slices;
 import java.util.List;
 
 /**
@@ -156,7 +156,8 @@ public sealed interface AgentMessage {
    * @param heldMicros from the ping's arrival to the reading of that time
    * @param longRounds whether batches may wait for {@link Slices#IN_A_LONG_ROUND a long round}
    */
-  record Pong(long nonce, long time, long error, long heldMicros, boolean longRounds) implements AgentMessage {
+  record Pong(long nonce, long time, long error, long heldMicros, boolean longRounds)
+      implements AgentMessage {
     /** An answer that is given at once. */
     public Pong(long nonce, long time, long error) {
       this(nonce, time, error, 0, false);

@@ -199,7 +199,8 @@ public final class AgentMessages {
       case RESEND -> new AgentMessage.Resend(in.readLong());
       case PING -> new AgentMessage.Ping(in.readLong());
       case PONG ->
-          new AgentMessage.Pong(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
+          new AgentMessage.Pong(
+              in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
       case HELLO -> readHello(in);
       case WELCOME ->
           new AgentMessage.Welcome(

@@ -337,7 +337,9 @@ public final class Uplink {
     cursor = Math.max(cursor, spool.oldest());
     // A few at a time, so that a long resend does not keep the sender from the rings.
     for (int left = 16; to.flush() && hasBacklog() && left > 0; ) {
-      for (int together = 0; together < Slices.IN_A_LONG_ROUND && hasBacklog(); together++, left--) {
+      for (int together = 0;
+          together < Slices.IN_A_LONG_ROUND && hasBacklog();
+          together++, left--) {
         to.send(new AgentMessage.Batch(spool.get(cursor++)));
       }
     }
