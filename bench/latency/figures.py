@@ -117,6 +117,7 @@ def describe(name: str, case: Case, bases: tuple[str, ...] = ()) -> list[str]:
             line += f", p50 {change(case, arm, lambda sample: sample.p50, bases)}"
             second = change(case, arm, lambda sample: sample.p99_of_median_second, bases)
             line += f", median second's p99 {second}"
+            line += f", CPU {change(case, arm, lambda sample: sample.busy, bases)}"
         if arm not in (CONTROL, LATE):
             line += f"; busy {fmean(s.busy for s in own):.0f}%"
             line += f", compiler {fmean(s.compiler for s in own):.2f}%"

@@ -292,7 +292,7 @@ class Copies:
                 p99=round(p99(whole), 1),
                 p99_of_median_second=round(statistics.median(map(p99, seconds)), 1),
                 delay=tally.delay if arm == LATE else 0,
-                busy=round(percent * (jvms + outside) / self.setup.cores_a_node),
+                busy=round(percent * (jvms + outside) / self.setup.cores_a_node, 2),
                 compiler=round(percent * compiling, 2),
                 shipper=round(percent * (outside + inside), 2),
                 records=round(records / messages, 2),

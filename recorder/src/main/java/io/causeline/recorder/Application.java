@@ -112,17 +112,8 @@ public final class Application implements RecordingOrder.Follower {
 
   /** Waits for the first assignment, or for word that none is coming. Returns whether it came. */
   public boolean awaitPlan(Duration limit) {
-    await(firstOutcome, System.nanoTime() + limit.toNanos());
+    OwnThreads.await(firstOutcome, System.nanoTime() + limit.toNanos());
     return recordWriter.registration() != null;
   }
 
-  @SuppressWarnings("CheckReturnValue")
-  public // Callers go on either way.
-  static void await(CountDownLatch latch, long deadline) {
-    try {
-      latch.await(deadline - System.nanoTime(), NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
 }

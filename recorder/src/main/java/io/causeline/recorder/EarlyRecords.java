@@ -38,13 +38,13 @@ final class EarlyRecords {
   }
 
   private static final class Held {
-    final Hold hold;
+    final HeldRecord hold;
     final long time;
     final @Nullable Event event;
     RoleReader role;
     long identity;
 
-    Held(Hold hold, long time, @Nullable Event event, RoleReader role, long identity) {
+    Held(HeldRecord hold, long time, @Nullable Event event, RoleReader role, long identity) {
       this.hold = hold;
       this.time = time;
       this.event = event;
@@ -83,7 +83,7 @@ final class EarlyRecords {
   }
 
   /** Takes the record that this activity has just written. */
-  void add(Hold hold, Activity activity, @Nullable Event event, RoleReader role) {
+  void add(HeldRecord hold, Activity activity, @Nullable Event event, RoleReader role) {
     actorRuns |= !activity.onStrand;
     held.add(new Held(hold, activity.clock, event, role, actor.identity));
     if (held.size() > RECORDS_MAX || (!actorRuns && actor.typePending)) {

@@ -28,7 +28,7 @@ public abstract class OpenStep {
   long head;
   int sends;
 
-  // As in a Hold. The word is 0 unless the step is tentative.
+  // As in a HeldRecord. The word is 0 unless the step is tentative.
   long heldWord;
   long heldAt;
   long beforeStep;
@@ -95,7 +95,7 @@ public abstract class OpenStep {
     return true;
   }
 
-  /** As {@link Hold#presumeHandled}. A step must be presumed handled when it is confirmed. */
+  /** As {@link HeldRecord#presumeHandled}. A step must be presumed handled when it is confirmed. */
   public final boolean presumeHandled(boolean handled) {
     long next = Hold.withdrawnUnless(handled, heldWord);
     if (!isTentative() || !changeHeld(next)) {
@@ -131,7 +131,7 @@ public abstract class OpenStep {
   }
 
   /** Saves the context, and leaves it and the hold as the recorder's own calls would have. */
-  public final void handOver(Context context, ActorState actor, @Nullable Hold hold) {
+  public final void handOver(Context context, ActorState actor, @Nullable HeldRecord hold) {
     if (own) {
       context.push();
       own = false;

@@ -175,7 +175,7 @@ record Recipe(
   }
 
   /**
-   * As {@link Ring#write}, for what has been packed, in the actor's own order.
+   * As {@link Slots#write}, for what has been packed, in the actor's own order.
    *
    * @param heard as for {@link ActorState#hear}
    */
@@ -202,7 +202,7 @@ record Recipe(
     long record;
     try {
       actor.hear(actor.latest, heard);
-      long filled = ring.fill(position, actor, number, cause, actor.latest, packed);
+      long filled = Slots.fill(ring, position, actor, number, cause, actor.latest, packed);
       record = Stamp.record(node.node(), ring.seqOf(position));
       clock = node.clock().notBefore(Math.max(actor.clock, Stamp.clock(causeBits)));
       ring.publish(position, Stamp.tick(clock, Stamp.index(causeBits)), header | filled);

@@ -176,7 +176,7 @@ public final class RecordWriter {
       @Nullable Object message,
       long cause,
       long bits,
-      @Nullable Hold hold) {
+      @Nullable HeldRecord hold) {
     ActorState actor = activity.actor;
     if (actor == null) {
       throw new IllegalStateException("nothing is entered");
@@ -606,7 +606,7 @@ public final class RecordWriter {
       int causeIndex) {
     EarlyRecords.Event event = reading.watched() ? eventOf(kind, reading, message) : null;
     int holding = EarlyRecords.flagsOf(actor, reading.role, event);
-    Hold hold = new Hold();
+    HeldRecord hold = new HeldRecord();
     put(node, context, activity, actor, kind, reading, message, cause, causeIndex, hold, holding);
     synchronized (actor) {
       if (actor.early == null) {
@@ -638,7 +638,7 @@ public final class RecordWriter {
       @Nullable Object message,
       long cause,
       int causeIndex,
-      @Nullable Hold hold,
+      @Nullable HeldRecord hold,
       int holding) {
     // Fields are read before a slot is claimed, since a rule's method may take any time.
     Payload payload = context.payload();
@@ -663,7 +663,7 @@ public final class RecordWriter {
       actor.hear(activity.latest, sentAt);
     }
     long seq =
-        node.ring().write(kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
+        Slots.write(node.ring(), kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
     holdIfExited();
     if (seq == Ring.FULL) {
       losses.dropped(reading.watched());

@@ -198,7 +198,7 @@ public final class Recorder implements AutoCloseable {
 
   /** The same for a message that may yet be stashed. It is tentative until {@link #settleStep}. */
   public void holdStep(
-      Context context, ActorState actor, Object message, long id, long bits, Hold hold) {
+      Context context, ActorState actor, Object message, long id, long bits, HeldRecord hold) {
     Activity activity = enter(context, actor);
     hold.clear();
     recordWriter.record(context, activity, RecordKind.STEP, message, received(id), bits, hold);
@@ -206,7 +206,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** Says whether that was a step. Call it before the actor sends or records anything else. */
-  public void settleStep(Context context, ActorState actor, Hold hold, boolean handled) {
+  public void settleStep(Context context, ActorState actor, HeldRecord hold, boolean handled) {
     if (!handled) {
       actor.step--;
     }

@@ -40,6 +40,9 @@ public record RecorderConfig(
     long clockSkewMicros,
     @Nullable String container,
     Deploy deploy) {
+  /** A spool this small lies on the heap, so that an application's JVM can have one. */
+  public static final int SPOOL_BYTES_MIN = 256 << 10;
+
 
   /** Time to give up two monitors that do not answer, and hand the last records to a third. */
   public static final Duration EXIT_WAIT = Duration.ofSeconds(4);
@@ -65,7 +68,7 @@ public record RecorderConfig(
   public RecorderConfig {
     monitors = List.copyOf(monitors);
     require(!monitors.isEmpty(), "the agent needs monitors=HOST:PORT");
-    monitors.forEach(MonitorList::address);
+    monitors.forEach(HostAndPort::address);
     require(
         !name.isEmpty() && name.length() <= NAME_MAX,
         "a node's name must have 1 to " + NAME_MAX + " characters");
@@ -77,7 +80,7 @@ public record RecorderConfig(
     require(
         container == null || container.matches(Origin.CONTAINER),
         "container must be a pod's uid, a slash and a container's name");
-    require(spoolBytes >= Spool.BYTES_MIN, "a spool needs at least " + Spool.BYTES_MIN + " bytes");
+    require(spoolBytes >= SPOOL_BYTES_MIN, "a spool needs at least " + SPOOL_BYTES_MIN + " bytes");
   }
 
   /** With buffers that suit this JVM's heap. */
@@ -163,14 +166,14 @@ public record RecorderConfig(
       } else if (key.startsWith("cred")) {
         credentials = Path.of(value);
       } else if (key.isEmpty() || key.startsWith("monitor")) {
-        Stream.of(value.split("\\s*\\+\\s*")).filter(MonitorList::isAddress).forEach(monitors::add);
+        Stream.of(value.split("\\s*\\+\\s*")).filter(HostAndPort::isAddress).forEach(monitors::add);
       }
     }
     return monitors.isEmpty()
         ? null
         : of(name, monitors)
             .withCredentials(credentials)
-            .withSizes(Ring.RECORDS_MIN, Spool.BYTES_MIN);
+            .withSizes(Ring.RECORDS_MIN, SPOOL_BYTES_MIN);
   }
 
   public RecorderConfig withSizes(int ringRecords, int spoolBytes) {
@@ -190,7 +193,7 @@ public record RecorderConfig(
   /** With these monitors as well as its own. */
   public RecorderConfig withMembers(List<String> members) {
     List<String> all =
-        Stream.concat(monitors.stream(), members.stream().filter(MonitorList::isAddress))
+        Stream.concat(monitors.stream(), members.stream().filter(HostAndPort::isAddress))
             .distinct()
             .toList();
     return new RecorderConfig(

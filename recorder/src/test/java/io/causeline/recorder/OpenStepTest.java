@@ -96,7 +96,7 @@ class OpenStepTest {
     private final List<String> output = new ArrayList<>();
     private final Context context = new Context();
     private final Counter counter = new Counter();
-    private final Hold hold = new Hold();
+    private final HeldRecord hold = new HeldRecord();
     private final Random random;
     private final Random paths = new Random(1);
     private final int percent;

@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.recorder.OwnThreads;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
@@ -133,7 +134,7 @@ public final class Weaver implements ClassFileTransformer {
         && Runtime.getRuntime().availableProcessors() > 1) {
       Release release = new Release(classPath);
       rehearsed = release;
-      Sender.daemon(() -> release.rehearse(targets.values()), "causeline-weaver").start();
+      OwnThreads.daemon(() -> release.rehearse(targets.values()), "causeline-weaver").start();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.simulator;
 
+import io.causeline.recorder.OwnThreads;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.causeline.recorder.shipper.Sender;
@@ -95,7 +96,7 @@ final class SlowLink implements AutoCloseable {
             // The agent sees its connection end, and makes another.
           }
         };
-    Sender.daemon(quietly, "slow-link").start();
+    OwnThreads.daemon(quietly, "slow-link").start();
   }
 
   @Override

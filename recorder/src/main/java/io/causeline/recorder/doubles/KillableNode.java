@@ -1,5 +1,6 @@
 package io.causeline.recorder.doubles;
 
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
@@ -28,7 +29,7 @@ public final class KillableNode {
     this.config = config;
     int records = config.ringRecords();
     var saved = new SavedNode(ByteBuffer.allocate(SavedNode.bytes(records)), records);
-    segment = Segment.onHeap(records).with(saved);
+    segment = new SavedSegment(Segment.onHeap(records), saved);
     recorder = sender.open(config, segment);
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.recorder.doubles;
 
+import io.causeline.recorder.OwnThreads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.Application;
@@ -59,7 +60,7 @@ public final class PlayedNode {
     PlayedNode node = new PlayedNode(track);
     sender.serve(node.new Sending(config, sender.dialer(config)));
     long deadline = System.nanoTime() + limit.toNanos();
-    Application.await(node.numbered, deadline);
+    OwnThreads.await(node.numbered, deadline);
     if (node.numbered.getCount() > 0 || node.failure != null) {
       // One that has failed must first say goodbye.
       node.await(node.joined, deadline, "no monitor took it in");
@@ -93,10 +94,10 @@ public final class PlayedNode {
   }
 
   private void await(CountDownLatch event, long deadline, String otherwise) throws IOException {
-    Application.await(event, deadline);
+    OwnThreads.await(event, deadline);
     if (failure != null) {
       // The caller will exit, and a node that has not said goodbye would be left silent.
-      Application.await(ended, deadline);
+      OwnThreads.await(ended, deadline);
     }
     String cause = failure == null && event.getCount() > 0 ? otherwise : failure;
     if (cause != null) {
@@ -263,7 +264,7 @@ public final class PlayedNode {
 
     @Override
     public void awaitEnd(long deadline) {
-      Application.await(ended, deadline);
+      OwnThreads.await(ended, deadline);
     }
 
     @Override

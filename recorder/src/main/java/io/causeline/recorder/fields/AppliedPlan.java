@@ -429,15 +429,7 @@ public final class AppliedPlan {
   }
 
   private static String nameOf(Class<?> type) {
-    return TypeNames.simpleName(Supertypes.nameOf(inSource(type)));
+    return TypeNames.simpleName(Supertypes.nameOf(Supertypes.inSource(type)));
   }
 
-  /** Enum constants and specialized classes have classes of their own, which no source names. */
-  static Class<?> inSource(Class<?> type) {
-    Class<?> parent = type.getSuperclass();
-    boolean made =
-        parent != null
-            && (parent.isEnum() || Constants.isEnumCase(type) || type.getName().endsWith("$sp"));
-    return made && parent != null ? parent : type;
-  }
 }

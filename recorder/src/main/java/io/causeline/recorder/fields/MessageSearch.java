@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.fields.Namesakes.Fit;
 import io.causeline.recorder.shipper.Sender;
 import io.causeline.wire.OwnClasses;
@@ -82,7 +83,7 @@ final class MessageSearch {
           names.forEach(name -> answers.put(name, search(name)));
           onLateAnswer.run();
         };
-    Thread thread = Sender.daemon(task, "causeline-names");
+    Thread thread = OwnThreads.daemon(task, "causeline-names");
     thread.start();
     return thread;
   }

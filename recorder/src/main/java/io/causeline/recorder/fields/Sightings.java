@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Log;
 import io.causeline.wire.EventKind;
@@ -58,7 +59,7 @@ public final class Sightings {
       int written = 0;
       for (boolean last = false; !last; ) {
         try {
-          Application.await(closed, System.nanoTime() + WRITE_EVERY);
+          OwnThreads.await(closed, System.nanoTime() + WRITE_EVERY);
           Thread.interrupted();
           last = closed.getCount() == 0 || !process.isAlive();
           for (byte[] sighting : describedAfter(written)) {
@@ -99,7 +100,7 @@ public final class Sightings {
       }
       Role role = next.role();
       if (next.event() != EventKind.START) {
-        Class<?> type = AppliedPlan.inSource(met);
+        Class<?> type = Supertypes.inSource(met);
         describe(role.kind(), role.className(), next.event(), Supertypes.nameOf(type), type);
         continue;
       }

@@ -44,4 +44,13 @@ public final class Supertypes {
       }
     }
   }
+
+  /** Enum constants and specialized classes have classes of their own, which no source names. */
+  static Class<?> inSource(Class<?> type) {
+    Class<?> parent = type.getSuperclass();
+    boolean made =
+        parent != null
+            && (parent.isEnum() || Constants.isEnumCase(type) || type.getName().endsWith("$sp"));
+    return made && parent != null ? parent : type;
+  }
 }

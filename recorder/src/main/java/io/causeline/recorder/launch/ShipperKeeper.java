@@ -1,5 +1,6 @@
 package io.causeline.recorder.launch;
 
+import io.causeline.recorder.OwnThreads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.function.Predicate.not;
@@ -62,7 +63,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private volatile @Nullable Application application;
   private volatile @Nullable SegmentFile file;
   private final AtomicBoolean connected = new AtomicBoolean();
-  private final Thread thread = Sender.daemon(this::run, "causeline-keeper");
+  private final Thread thread = OwnThreads.daemon(this::run, "causeline-keeper");
 
   /** The monotonic time since which nothing is recorded. Only the keeper's thread changes it. */
   private long wantedSince;
@@ -123,7 +124,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   public void connect() {
     beginConnecting();
     if (!thread.equals(Thread.currentThread())) {
-      Application.await(segmentMade, System.nanoTime() + SEGMENT_WAIT);
+      OwnThreads.await(segmentMade, System.nanoTime() + SEGMENT_WAIT);
     }
   }
 
@@ -153,7 +154,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     try {
       MemoryLimit limit = MemoryLimit.find(Path.of("/"));
       ShipperCommand.requireRoom(limit, Runtime.getRuntime().maxMemory(), config);
-      SegmentFile made = SegmentFile.create(config);
+      SegmentFile made = RingFolders.createFile(config);
       file = made;
       return restartAsNeeded(made, use(made.segment));
     } catch (IOException | RuntimeException | Error e) {
@@ -182,7 +183,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       }
       Log.warn("the agent's process has ended with status " + status + ", and is started again");
       pause = System.nanoTime() - startedAt > PAUSE_MAX ? PAUSE_MIN : pause;
-      Application.await(closed, System.nanoTime() + pause);
+      OwnThreads.await(closed, System.nanoTime() + pause);
       Thread.interrupted();
       pause = Math.min(PAUSE_MAX, 2 * pause);
     }
@@ -209,7 +210,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
               config.deploy())
           .write(started.getOutputStream());
       LoadedClasses loaded = recordWriter.loadedClasses;
-      Sender.daemon(() -> sightings.feed(started, closed, this::eachSecond), "causeline-catalog")
+      OwnThreads.daemon(() -> sightings.feed(started, closed, this::eachSecond), "causeline-catalog")
           .start();
       classes.list();
       for (String line; (line = output.readLine()) != null; ) {
@@ -288,13 +289,13 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     follower.recordNothing();
     try (Sender sender = Sender.start()) {
       sender.attach(
-          config.withSizes(segment.ringRecords, Spool.BYTES_MIN),
+          config.withSizes(segment.ringRecords, RecorderConfig.SPOOL_BYTES_MIN),
           segment,
           follower,
           wantedSince,
           RingFolders.NONE);
       while (!isClosed()) {
-        Application.await(closed, System.nanoTime() + PAUSE_MAX);
+        OwnThreads.await(closed, System.nanoTime() + PAUSE_MAX);
         Thread.interrupted();
       }
       sender.close(exitWait);
@@ -329,7 +330,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     closed.countDown();
     // A thread may exit just because it was interrupted.
     Thread.interrupted();
-    Application.await(mayExit, deadline);
+    OwnThreads.await(mayExit, deadline);
     // Otherwise the process removes it, or the next agent ships it if a container ends both.
     if (mayExit.getCount() == 0 && !leavesItBehind) {
       deleteFile();

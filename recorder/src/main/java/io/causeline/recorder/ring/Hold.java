@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.Slots;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.Activity;
@@ -12,7 +13,7 @@ import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record that has its slot and its true time, but is not decided yet: a step whose message may be
+ * The word of a record that has its slot and its true time, but is not decided yet: a step whose message may be
  * stashed, or a record of an actor whose set-up has yet to show its kind.
  *
  * <p>Nearly always the application decides within microseconds, by changing the record's flags in
@@ -62,23 +63,10 @@ public final class Hold {
   public static final int UNDECIDED = TENTATIVE | PROVISIONAL;
 
   private static final int FLAG_BITS = 7;
-  private static final int FLAGS = (1 << FLAG_BITS) - 1;
+  public static final int FLAGS = (1 << FLAG_BITS) - 1;
   private static final long AMENDMENT_MASK = (1L << Ring.LAP_SHIFT) - (1L << FLAG_BITS);
 
-  private @Nullable Registration node;
-  private long position;
-
-  /** The first word, as this side has last wanted it. It is 0 if nothing is held. */
-  private long word;
-
-  /** The record before this one in the actor's order. */
-  private long previous;
-
-  /** Whether the sender has yet to take it, as far as this side has seen. */
-  private boolean changeable;
-
-  /** The time of the latest amendment. */
-  private long amendedAt;
+  private Hold() {}
 
   /** Whether the sender waits no longer, with this share of the ring behind the record. */
   static boolean isOver(long word, long waitedMicros, double shareBehind) {
@@ -92,163 +80,12 @@ public final class Hold {
     return relative == 0 ? Ring.FULL : Ring.ahead(relative, count);
   }
 
-  /** Holds nothing, as when the record could not be written. */
-  public void clear() {
-    word = 0;
-    changeable = false;
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  public // To store a reference costs more than to compare it.
-  void begin(Registration in, long slot, long first, long previousRecord) {
-    if (node != in) {
-      node = in;
-    }
-    position = slot;
-    word = first;
-    previous = previousRecord;
-    changeable = true;
-  }
-
-  /** Says whether the step is withdrawn if the JVM exits before its handler ends. */
-  public void presumeHandled(ActorState actor, boolean handled) {
-    long next = withdrawnUnless(handled, word);
-    if (next != word && !replace(next) && has(TENTATIVE)) {
-      tell(actor, next, null, 0);
-    }
-  }
-
-  /** Decides the step that this activity has entered. Call it before anything names the step. */
-  @DontInline
-  public void settle(Activity activity, ActorState actor, boolean handled) {
-    long next = withdrawnUnless(handled, word & ~(OPEN | TENTATIVE));
-    if (!replace(next) && has(TENTATIVE)) {
-      settleShipped(activity, actor, next);
-    }
-  }
-
-  @DontInline
-  private void settleShipped(Activity activity, ActorState actor, long next) {
-    boolean told = tell(actor, next, null, 0) != Ring.FULL;
-    if (has(WITHDRAWN)) {
-      actor.latest = previous;
-    } else if (told) {
-      // Whatever follows the step, on any node, is then no earlier than its outcome.
-      activity.clock = amendedAt;
-      actor.clock = amendedAt;
-    } else {
-      activity.head = Stamp.UNKNOWN;
-      activity.latest = Stamp.UNKNOWN;
-      actor.latest = Stamp.UNKNOWN;
-    }
-  }
-
-  /** Leaves the step undecided for good, because the agent has lost track of its handler. */
-  public void abandonStep(ActorState actor) {
-    if (has(TENTATIVE)) {
-      actor.latest = Stamp.UNKNOWN;
-      ring().noteOutcomeLost(position);
-      release();
-    }
-  }
-
   public static long withdrawnUnless(boolean handled, long word) {
     return handled ? word & ~WITHDRAWN : word | WITHDRAWN;
   }
 
-  /**
-   * Decides the actor's kind, and goes on holding the record.
-   *
-   * @param role null if it has that role already
-   */
-  public void confirm(ActorState actor, @Nullable RoleReader role, long identity) {
-    decideKind(actor, word & ~(PROVISIONAL | KINDLESS), role, identity);
-  }
-
-  /**
-   * Lets the record keep the kind that was presumed. If it needs one and has none, it is a loss.
-   */
-  public void keepPresumed(ActorState actor) {
-    decideKind(actor, word & ~PROVISIONAL, null, 0);
-  }
-
-  private void decideKind(ActorState actor, long next, @Nullable RoleReader role, long identity) {
-    if (has(PROVISIONAL) && (role != null || !replace(next))) {
-      long before = word;
-      long amendment = tell(actor, next, role, identity);
-      word = before;
-      // If the sender has taken the record, the amendment becomes its outcome.
-      if (amendment == Ring.FULL) {
-        release();
-        clear();
-      } else if (!replace(amendedBy(amendment, next))) {
-        word = next;
-      }
-    }
-  }
-
-  /** Gives the record another nature and identity, and goes on holding it. False if too late. */
-  public boolean identify(ActorState actor, RoleReader role, long identity) {
-    long amendment = isChangeable() ? amend(actor, word, role, identity) : Ring.FULL;
-    return amendment != Ring.FULL && replace(amendedBy(amendment, word & ~UNIDENTIFIED));
-  }
-
-  /** Lets the sender take the record as it stands. */
-  public void release() {
-    replace(word & ~OPEN);
-    changeable = false;
-  }
-
-  private long amendedBy(long amendment, long next) {
-    return (next & ~AMENDMENT_MASK) | Ring.back(amendment, position) << FLAG_BITS;
-  }
-
-  /** Writes an amendment without which the sender must not make an outcome. */
-  @DontInline
-  private long tell(ActorState actor, long next, @Nullable RoleReader role, long identity) {
-    long amendment = amend(actor, next, role, identity);
-    if (amendment == Ring.FULL) {
-      ring().noteOutcomeLost(position);
-    }
-    word = next;
-    return amendment;
-  }
-
-  /** Returns the amendment's position, or {@link Ring#FULL}. */
-  private long amend(ActorState actor, long next, @Nullable RoleReader role, long identity) {
-    Payload payload = new Payload();
-    payload.holding = ((int) next & FLAGS & ~OPEN) | AMENDS;
-    payload.putWord(0);
-    if (role != null) {
-      payload.defines = true;
-      payload.putWords(role.bare.definition());
-      payload.putWord(identity == 0 ? 0 : actor.identityUnder(role.appliedPlan.idSecret));
-    }
-    Activity aside = new Activity();
-    aside.clock = actor.clock;
-    SharedClock clock = requireNonNull(node).clock();
-    ring().write(RecordKind.ASIDE, aside, actor, null, payload, Ring.count(position), 0, clock);
-    amendedAt = aside.clock;
-    return payload.position;
-  }
-
-  private boolean has(int flag) {
-    return (word & flag) != 0;
-  }
-
-  private boolean isChangeable() {
-    return changeable && !ring().isTaken(position);
-  }
-
-  private boolean replace(long next) {
-    changeable = isChangeable() && ring().replace(position, word, next);
-    if (changeable) {
-      word = next;
-    }
-    return changeable;
-  }
-
-  private Ring ring() {
-    return requireNonNull(node).ring();
+  /** The word of the record at this position, with the slot that amends it. */
+  public static long amendedBy(long amendment, long position, long word) {
+    return (word & ~AMENDMENT_MASK) | Ring.back(amendment, position) << FLAG_BITS;
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import java.util.function.LongSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.recorder.shipper.clock.MeasuredClock;
@@ -251,16 +252,16 @@ public final class Losses {
   }
 
   /** Lowers the flags. The clock is read after that, so each loss ends after its last event. */
-  public List<Notice> take(long from, MeasuredClock clock) {
+  public List<Notice> take(long from, LongSupplier clock) {
     boolean steps = lower(STEPS_DROPPED);
     boolean events = lower(EVENTS_DROPPED);
     boolean other = lower(OTHER);
     boolean blind = isRaised(BLIND);
     if (lower(PEERS_CHANGED) || toldPeers == null) {
       toldPeers = toldPeers == null ? new ToldPeers() : toldPeers;
-      toldPeers.update(peers.take(memory, from), Math.max(from, clock.now()));
+      toldPeers.update(peers.take(memory, from), Math.max(from, clock.getAsLong()));
     }
-    long to = Math.max(from, clock.now());
+    long to = Math.max(from, clock.getAsLong());
 
     List<Notice> notices = new ArrayList<>();
     if (events || steps) {

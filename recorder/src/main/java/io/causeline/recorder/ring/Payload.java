@@ -54,7 +54,7 @@ public final class Payload extends Values.InWords {
   public int holding;
 
   /** Whether the last word is a {@linkplain RingReader#date date}. */
-  boolean isDated;
+  public boolean isDated;
 
   /** Where the ring has put such a record. */
   public long position = Ring.FULL;

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain io.causeline.wire.batch.BatchWriter#news news}, negated.
  */
 public final class Ring {
-  /** What {@link #write} returns when there is no room. */
+  /** What {@link #claim} returns when there is no room. */
   public static final long FULL = -1;
 
   public static final int RECORDS_MIN = 1 << 6;
@@ -56,7 +56,7 @@ public final class Ring {
 
   static final int KIND_MASK = 0x0F;
   static final int HELD = 0x10;
-  static final int ON_STRAND = 0x20;
+  public static final int ON_STRAND = 0x20;
   static final int ABANDONED = 0x40;
   static final int DEFINES = 0x80;
   public static final int ASSIGNMENT_SHIFT = 8;
@@ -79,7 +79,7 @@ public final class Ring {
   @Stable private final long address;
   @Stable private final int capacity;
   @Stable private final int overflowWords;
-  @Stable private final int generation;
+  @Stable public final int generation;
   @Stable private final long firstSlot;
 
   /** A view for one registration, whose seqs count from this slot. */
@@ -102,7 +102,7 @@ public final class Ring {
   }
 
   /** How many slots were claimed before this position. */
-  static long count(long position) {
+  public static long count(long position) {
     return position >>> CURSOR_BITS;
   }
 
@@ -147,58 +147,10 @@ public final class Ring {
     return SLOTS + capacity * WIDTH + ((int) (position + word) & (overflowWords(capacity) - 1));
   }
 
-  /**
-   * Records one event, and returns its seq or {@link #FULL}. The last quarter of the ring is kept
-   * for events that rules name, and for amendments. The activity's clock is brought forward either
-   * way.
-   *
-   * @param reading null for an amendment
-   */
-  @ForceInline
-  public long write(
-      RecordKind kind,
-      Activity activity,
-      ActorState actor,
-      @Nullable Reading reading,
-      Payload payload,
-      long cause,
-      int causeIndex,
-      SharedClock clock) {
-    long stepsBefore = actor.step;
-    long position = claim(payload, reading == null || reading.watched());
-    if (position == FULL) {
-      activity.clock = Math.max(activity.clock, clock.now());
-      return FULL;
-    }
-    try {
-      // A step is counted after its record, and taken back before its outcome. So a continuation
-      // that sees it on both sides of its claim lies between the two, where the sender knows of it.
-      long step = Math.min(stepsBefore, actor.step) + (kind == RecordKind.STEP ? 1 : 0);
-      long header = fill(position, actor, step, cause, activity.latest, payload);
-      header |= (reading == null ? 0 : reading.headerBits()) | kind.ordinal();
-      header |= payload.isDated ? DATED : 0;
-      activity.clock = clock.notBefore(activity.clock);
-      long tick = Stamp.tick(activity.clock, causeIndex);
-      publish(position, tick, header | (activity.onStrand ? ON_STRAND : 0));
-    } catch (StackOverflowError e) {
-      synchronized (unfilled) {
-        unfilled.positions[unfilled.count] = position;
-        unfilled.words[unfilled.count++] = payload.at;
-      }
-      abandonUnfilled();
-      throw e;
-    }
-    if (payload.defines && reading != null) {
-      reading.noteKnownToSender();
-    }
-    return seqOf(position);
-  }
-
   /** Fills a claimed slot but for its tick and header, and returns the header's part of that. */
   @ForceInline
   public long fill(
-      long position, ActorState actor, long step, long cause, long before, Payload payload) {
-    long first = actor.firstSeq(generation, seqOf(position));
+      long position, long first, long step, long cause, long before, Payload payload) {
     long previous = Stamp.isRecord(before) ? Stamp.seq(before) + 2 : before + 1;
     long lap = lapOf(count(position), capacity);
     long header = lap | (payload.defines ? DEFINES : 0);
@@ -266,7 +218,7 @@ public final class Ring {
   }
 
   /** Says that the sender will not learn what became of this held record. That is a loss. */
-  void noteOutcomeLost(long position) {
+  public void noteOutcomeLost(long position) {
     long known;
     do {
       known = Direct.getVolatile(memory, address, Segment.OUTCOME_LOST);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * | control | clock | ties | members | losses | ring |
  * </pre>
  */
-public final class Segment {
+public class Segment {
   /** Of the slots before this count, some held record has a decision that was never written. */
   public static final int OUTCOME_LOST = 8;
 
@@ -34,28 +34,16 @@ public final class Segment {
   public final Memory memory;
   public final int ringRecords;
 
-  /** Null in the application, and where nothing outlives the sender. */
-  public final @Nullable SavedNode saved;
-
-  Segment(Memory memory, int ringRecords) {
-    this(memory, ringRecords, null);
-  }
-
-  private Segment(Memory memory, int ringRecords, @Nullable SavedNode saved) {
+  public Segment(Memory memory, int ringRecords) {
     this.memory = memory;
     this.ringRecords = ringRecords;
-    this.saved = saved;
-  }
-
-  public Segment with(SavedNode savedNode) {
-    return new Segment(memory, ringRecords, savedNode);
   }
 
   public static Segment onHeap(int ringRecords) {
     return new Segment(Memory.onHeap(words(ringRecords)), ringRecords);
   }
 
-  static int words(int ringRecords) {
+  public static int words(int ringRecords) {
     return RING + Ring.words(ringRecords);
   }
 

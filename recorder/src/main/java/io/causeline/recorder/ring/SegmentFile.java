@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
@@ -34,9 +35,10 @@ public final class SegmentFile {
   /** A thread that writes to a mapped file on a disk can be made to wait, and here it cannot. */
   private static final Path LINUX_MEMORY = Path.of("/dev/shm");
 
-  private interface RoomMaker {
-    /** Returns whether it has freed any. */
-    boolean makeRoom(RingFolders others) throws IOException;
+  /** Removes others' files beside one that does not fit. */
+  public interface RoomMaker {
+    /** Returns whether it has freed any room. */
+    boolean makeRoom(Path file) throws IOException;
   }
 
   public final Path path;
@@ -59,19 +61,6 @@ public final class SegmentFile {
     return (long) Segment.words(ringRecords) * Long.BYTES;
   }
 
-  /** Prefers the spool folder if that is in memory, since it is sure to outlive the container. */
-  public static SegmentFile create(RecorderConfig config) throws IOException {
-    Path spool = config.spoolFolder();
-    try {
-      if (spool != null && isInMemory(SpoolFile.makeFolder(spool))) {
-        return create(spool, config.ringRecords(), RingFolders::removeBlank);
-      }
-    } catch (IOException e) {
-      Log.warn("cannot keep the shared memory in " + spool + ": " + e);
-    }
-    return create(defaultFolder(), config.ringRecords(), others -> others.makeRoom(spool));
-  }
-
   public static boolean isInMemory(Path path) throws IOException {
     return Files.getFileStore(path).type().equals("tmpfs");
   }
@@ -83,7 +72,7 @@ public final class SegmentFile {
   }
 
   /** Takes every page now, since one that is refused later would be a fault in the application. */
-  private static SegmentFile create(Path folder, int ringRecords, RoomMaker roomMaker)
+  public static SegmentFile create(Path folder, int ringRecords, RoomMaker roomMaker)
       throws IOException {
     Path path = Files.createTempFile(folder, PREFIX, SUFFIX);
     RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
@@ -96,7 +85,7 @@ public final class SegmentFile {
           file.write(zeros, 0, (int) Math.min(left, zeros.length));
         } catch (IOException e) {
           boolean full = folder.toFile().getUsableSpace() < left;
-          if (!full || !roomMaker.makeRoom(RingFolders.beside(path))) {
+          if (!full || !roomMaker.makeRoom(path)) {
             throw e;
           }
         }
@@ -122,7 +111,7 @@ public final class SegmentFile {
 
   public static Segment mapAll(FileChannel file, int ringRecords) throws IOException {
     MappedByteBuffer saved = file.map(READ_WRITE, 0, SavedNode.bytes(ringRecords));
-    return map(file, ringRecords).with(new SavedNode(saved, ringRecords));
+    return new SavedSegment(map(file, ringRecords), new SavedNode(saved, ringRecords));
   }
 
   private static Segment map(FileChannel file, int ringRecords) throws IOException {

@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipper;
 
+import org.jspecify.annotations.Nullable;
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.ring.HalfWrittenSlots;
@@ -37,6 +39,7 @@ public final class Encoder {
   private static final int EMPTY_BATCHES_MAX = 20;
 
   private final Segment segment;
+  private final @Nullable SavedNode saved;
   private final RecordingOrder.Node node;
   private final Consumer<RecordingOrder> application;
   private final MeasuredClock clock;
@@ -105,6 +108,7 @@ public final class Encoder {
       int spoolBytes,
       Consumer<byte[]> sink) {
     this.segment = segment;
+    saved = SavedSegment.nodeOf(segment);
     this.application = application::follow;
     this.clock = clock;
     batchBytesMax = Math.min(BATCH_BYTES_MAX, spoolBytes / 8);
@@ -115,8 +119,8 @@ public final class Encoder {
     foundNames = new FoundNames(segment.memory);
     writer = new BatchWriter(identity.node());
     copier = new RecordCopier(identity.node(), segment, ring, writer, losses, clock);
-    if (segment.saved != null) {
-      segment.saved.begin(identity);
+    if (saved != null) {
+      saved.begin(identity);
     }
     clock.start(segment);
     watermark = clock.now() - 1;
@@ -139,6 +143,7 @@ public final class Encoder {
       MeasuredClock clock,
       Consumer<byte[]> sink) {
     this.segment = segment;
+    saved = SavedSegment.nodeOf(segment);
     this.clock = clock;
     this.sink = sink;
     application = assignment -> {};
@@ -170,8 +175,8 @@ public final class Encoder {
     oldestPlanInBatch = Math.min(oldestPlanInBatch, plan.version());
     RecordingOrder assignment = new RecordingOrder(assigned, node, plan, hash.keyPrint(), off);
     copier.expect(assignment, hash);
-    if (segment.saved != null) {
-      segment.saved.assign(assignment);
+    if (saved != null) {
+      saved.assign(assignment);
     }
     application.accept(assignment);
     checkApplication();
@@ -342,7 +347,7 @@ public final class Encoder {
           new Notice.Loss(
               declaredThrough + 1, clock.now(), Notice.Scope.ALL, LossCause.SWITCHED_OFF));
     }
-    losses.take(declaredThrough + 1, clock).forEach(writer::notice);
+    losses.take(declaredThrough + 1, clock::now).forEach(writer::notice);
     ties.take(watermark, last).forEach(writer::notice);
     foundNames.take(watermark).forEach(writer::notice);
     byte[] batch = writer.finish(watermark, takeClockError(), oldestPlanInBatch, last);
@@ -351,8 +356,8 @@ public final class Encoder {
     if (watermark >= planSince - 1) {
       oldestPlanInBatch = planVersion;
     }
-    if (segment.saved != null) {
-      segment.saved.add(batch, ring.position(), copier.tables());
+    if (saved != null) {
+      saved.add(batch, ring.position(), copier.tables());
     }
     ring.wipe();
     losses.noteDeclared();

@@ -1,5 +1,8 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.shipper.spool.SavedNode;
+import io.causeline.recorder.shipper.spool.SavedSegment;
+import io.causeline.recorder.OwnThreads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.Application;
@@ -72,6 +75,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private final Instant startedAt = Instant.now();
   private final RecorderConfig config;
   private final Segment segment;
+  private final @Nullable SavedNode saved;
   private final RecordingOrder.Follower application;
   private final Losses losses;
   private final Dialer dialer;
@@ -147,6 +151,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       Dialer dialer) {
     this.config = config;
     this.segment = segment;
+    saved = SavedSegment.nodeOf(segment);
     this.application = application;
     this.dialer = dialer;
     yielding = dialer.yielding();
@@ -364,8 +369,8 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       deadNodes.monitorsWereRecoveredAt(recoveredAt());
       segment.noteUnconfirmedSince(wantedSince.earliest(clock.localNanos()));
       segment.noteNode(identity);
-      if (segment.saved != null && folder != null) {
-        segment.saved.spoolIsAt(folder.placeOf(identity));
+      if (saved != null && folder != null) {
+        saved.spoolIsAt(folder.placeOf(identity));
       }
       encoder =
           new Encoder(
@@ -383,8 +388,8 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
 
   private void recordUnder(CapturePlan latest, Encoder by) {
     var date = new PlanDate(latest.version(), planAppliedAt);
-    if (segment.saved != null) {
-      segment.saved.notePlan(date);
+    if (saved != null) {
+      saved.notePlan(date);
     }
     if (folder != null) {
       folder.notePlan(date);
@@ -630,6 +635,6 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   /** For any thread. */
   @Override
   public void awaitEnd(long deadline) {
-    Application.await(ended, deadline);
+    OwnThreads.await(ended, deadline);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.fields.Definition;
 import io.causeline.recorder.fields.IdForm;
@@ -129,7 +130,7 @@ final class RecordCopier {
     this.clock = clock;
     undecided = new Undecided(writer, losses);
     actors = new KnownActor[Math.max(64, Math.min(ACTORS_MAX, segment.ringRecords / 16))];
-    saved = segment.saved;
+    saved = SavedSegment.nodeOf(segment);
   }
 
   /** Prepares for the records of an assignment, whose values this key hashes. */

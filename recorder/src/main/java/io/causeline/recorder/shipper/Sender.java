@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.Privileged;
@@ -103,7 +104,7 @@ public final class Sender implements AutoCloseable {
             2,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(LOOK_UPS_MAX),
-            task -> daemon(task, "causeline-look-up"),
+            task -> OwnThreads.daemon(task, "causeline-look-up"),
             new ThreadPoolExecutor.DiscardPolicy());
     lookUps.allowCoreThreadTimeOut(true);
   }
@@ -115,7 +116,7 @@ public final class Sender implements AutoCloseable {
   /** For simulations: {@code route} says where to connect in order to reach a monitor. */
   public static Sender start(UnaryOperator<InetSocketAddress> route) throws IOException {
     Sender sender = new Sender(route);
-    daemon(sender::run, THREAD_NAME).start();
+    OwnThreads.daemon(sender::run, THREAD_NAME).start();
     return sender;
   }
 
@@ -249,21 +250,4 @@ public final class Sender implements AutoCloseable {
     return due;
   }
 
-  /**
-   * It is in the JVM's own group, since a launcher may wait for all threads of the application's.
-   */
-  public static Thread daemon(Runnable task, String name) {
-    return Privileged.get(() -> newDaemon(task, name));
-  }
-
-  private static Thread newDaemon(Runnable task, String name) {
-    ThreadGroup top = Thread.currentThread().getThreadGroup();
-    while (top.getParent() != null) {
-      top = top.getParent();
-    }
-    Thread thread = new Thread(top, task, name, 0, false);
-    thread.setContextClassLoader(null);
-    thread.setDaemon(true);
-    return thread;
-  }
 }

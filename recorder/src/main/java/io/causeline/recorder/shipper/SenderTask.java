@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.OwnThreads;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.Application;
@@ -63,6 +64,6 @@ public final class SenderTask implements Sender.Node {
 
   @Override
   public void awaitEnd(long deadline) {
-    Application.await(ended, deadline);
+    OwnThreads.await(ended, deadline);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
@@ -211,7 +212,7 @@ public final class Shipper {
 
   /** The application decides whether the signal ends this process. */
   private static void waitForHalt() {
-    Application.await(new CountDownLatch(1), System.nanoTime() + SIGNAL_SPREAD.toNanos());
+    OwnThreads.await(new CountDownLatch(1), System.nanoTime() + SIGNAL_SPREAD.toNanos());
     System.out.println(SIGNALLED);
     while (true) {
       LockSupport.park();

@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.HeldRecord;
 import static io.causeline.wire.RecordKind.ASIDE;
 import static io.causeline.wire.RecordKind.CONFIRMED;
 import static io.causeline.wire.RecordKind.SEND;
@@ -58,7 +59,7 @@ class HoldTest {
   private final Context context = new Context();
   private final ActorState actor = new ActorState(null, "a", Berth.class, () -> "");
   private final ActorState busy = new ActorState(null, "b", Berth.class, () -> "");
-  private final Hold hold = new Hold();
+  private final HeldRecord hold = new HeldRecord();
 
   @Test
   void aQuickStepIsDecidedInTheRing() {
@@ -101,7 +102,7 @@ class HoldTest {
   @Test
   void slowHandlersAreShippedAsTentativeAndHoldNothingBack() {
     for (int step = 0; step < 20; step++) {
-      recorder.holdStep(new Context(), actor, "message", Stamp.NONE, 0, new Hold());
+      recorder.holdStep(new Context(), actor, "message", Stamp.NONE, 0, new HeldRecord());
       pass(100);
     }
     pass(SLOW_MILLIS);
@@ -210,7 +211,7 @@ class HoldTest {
   @Test
   void aCleanExitWithdrawsAStashedStepAndLeavesARunningOneTentative() {
     holdStep();
-    Hold stashing = new Hold();
+    HeldRecord stashing = new HeldRecord();
     recorder.holdStep(new Context(), busy, "message", Stamp.NONE, 0, stashing);
     pass(SLOW_MILLIS);
     stashing.presumeHandled(busy, false);

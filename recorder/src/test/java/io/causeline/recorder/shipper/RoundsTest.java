@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.recorder.RecorderConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.shipper.clock.MeasuredClock;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class RoundsTest {
   private static final long MILLI = 1_000_000;
 
-  private final Spool spool = new Spool(Spool.BYTES_MIN);
+  private final Spool spool = new Spool(RecorderConfig.SPOOL_BYTES_MIN);
   private final Pings pings = new Pings(spool);
   private final BatchWriter writer = new BatchWriter(1);
   private boolean longRounds;

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.HeldRecord;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
@@ -619,7 +620,7 @@ public final class Activation {
   }
 
   /** Goes on with a step that the {@link Lane} has begun. Returns the hold for that to fill. */
-  Hold adoptStep(Object message, boolean tentative, boolean awaits) {
+  HeldRecord adoptStep(Object message, boolean tentative, boolean awaits) {
     awaitsHandler = awaits;
     delivered = message;
     inStep = true;

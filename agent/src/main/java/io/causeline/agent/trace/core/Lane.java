@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.HeldRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.CallSites;
@@ -651,7 +652,7 @@ public abstract class Lane extends OpenStep {
       }
       return;
     }
-    Hold hold = null;
+    HeldRecord hold = null;
     if ((state & IN_STEP) != 0) {
       frame.payload = isOrdinary(message) ? message : frame.payload;
       hold = activation.adoptStep(delivered(), isTentative(), (state & COMMAND) != 0);

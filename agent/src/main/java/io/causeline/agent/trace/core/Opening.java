@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.recorder.HeldRecord;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.Journals;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class Opening {
   private final Frame frame;
   private final DeferredRecord deferred = new DeferredRecord(this);
-  private final Hold hold = new Hold();
+  private final HeldRecord hold = new HeldRecord();
   private boolean held;
 
   /** The message of a step that is a deferred, with its fields as they were when it began. */
@@ -90,7 +91,7 @@ final class Opening {
   }
 
   /** Takes over a step that has its record, and returns the hold that a tentative one needs. */
-  Hold adopt(boolean tentative) {
+  HeldRecord adopt(boolean tentative) {
     held = tentative;
     return hold;
   }

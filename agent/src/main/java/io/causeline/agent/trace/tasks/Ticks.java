@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.shipper.Sender;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -21,7 +22,7 @@ public final class Ticks {
     if (STARTED.getAndSet(true)) {
       return;
     }
-    Sender.daemon(Ticks::count, "causeline-ticks").start();
+    OwnThreads.daemon(Ticks::count, "causeline-ticks").start();
   }
 
   public static int now() {

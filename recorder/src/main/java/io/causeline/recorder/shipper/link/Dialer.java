@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
+import io.causeline.recorder.HostAndPort;
 import io.causeline.recorder.ring.Yielding;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
@@ -29,7 +30,7 @@ public record Dialer(
 
   /** Not a {@code CompletableFuture}: the agent can add its field only before that class loads. */
   Future<Target> lookUp(String monitor) {
-    InetSocketAddress named = MonitorList.address(monitor);
+    InetSocketAddress named = HostAndPort.address(monitor);
     FutureTask<Target> found =
         new FutureTask<>(
             () ->

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
+import io.causeline.recorder.HostAndPort;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,24 +25,6 @@ public final class MonitorList {
     this.configured = configured;
     this.seed = seed;
     order = shuffled(configured);
-  }
-
-  public static boolean isAddress(String text) {
-    try {
-      address(text);
-      return true;
-    } catch (IllegalArgumentException malformed) {
-      return false;
-    }
-  }
-
-  public static InetSocketAddress address(String hostAndPort) {
-    int colon = hostAndPort.lastIndexOf(':');
-    if (colon < 1 || !hostAndPort.substring(colon + 1).matches("[0-9]{1,5}")) {
-      throw new IllegalArgumentException("a monitor is HOST:PORT, not '" + hostAndPort + "'");
-    }
-    return InetSocketAddress.createUnresolved(
-        hostAndPort.substring(0, colon), Integer.parseInt(hostAndPort.substring(colon + 1)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.ring.HalfWrittenSlots;
 import io.causeline.recorder.ring.Losses;
@@ -31,7 +32,7 @@ public final class KilledSegment {
   public KilledSegment(Segment segment, KeyedHash key) {
     whole = segment;
     this.key = key;
-    batches = Objects.requireNonNull(segment.saved).batches;
+    batches = Objects.requireNonNull(SavedSegment.nodeOf(segment)).batches;
   }
 
   KilledSegment(SavedBatches batches) {
@@ -63,7 +64,7 @@ public final class KilledSegment {
     if (whole == null) {
       return true;
     }
-    SavedNode.Readings readings = Objects.requireNonNull(whole.saved).readings();
+    SavedNode.Readings readings = Objects.requireNonNull(SavedSegment.nodeOf(whole)).readings();
     return readings != null && hashFor(readings.assignment()) == null;
   }
 
@@ -89,7 +90,7 @@ public final class KilledSegment {
       int error,
       long stoppedBy,
       Consumer<byte[]> sink) {
-    SavedNode saved = Objects.requireNonNull(segment.saved);
+    SavedNode saved = Objects.requireNonNull(SavedSegment.nodeOf(segment));
     BatchHeader header = BatchHeader.read(latest.batch());
     SavedNode.Readings readings = saved.readings();
     KeyedHash hash = readings == null ? null : hashFor(readings.assignment());

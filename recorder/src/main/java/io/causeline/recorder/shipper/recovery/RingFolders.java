@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.SpoolFile;
+import io.causeline.recorder.RecorderConfig;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.causeline.recorder.Log;
@@ -26,6 +28,19 @@ import org.jspecify.annotations.Nullable;
 public record RingFolders(List<Path> folders, @Nullable UserPrincipal owner, @Nullable Path own) {
   /** For a sender in an application's JVM, which must not map the files of others. */
   public static final RingFolders NONE = new RingFolders(List.of(), null, null);
+
+  /** Prefers the spool folder if that is in memory, since it is sure to outlive the container. */
+  public static SegmentFile createFile(RecorderConfig config) throws IOException {
+    Path spool = config.spoolFolder();
+    try {
+      if (spool != null && SegmentFile.isInMemory(SpoolFile.makeFolder(spool))) {
+        return SegmentFile.create(spool, config.ringRecords(), own -> beside(own).removeBlank());
+      }
+    } catch (IOException e) {
+      Log.warn("cannot keep the shared memory in " + spool + ": " + e);
+    }
+    return SegmentFile.create(SegmentFile.defaultFolder(), config.ringRecords(), own -> beside(own).makeRoom(spool));
+  }
 
   /** For an agent whose own file this is. */
   public static RingFolders beside(Path own) throws IOException {

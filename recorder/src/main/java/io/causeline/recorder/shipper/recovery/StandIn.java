@@ -61,7 +61,7 @@ final class StandIn {
             own.hashKey(),
             /* spoolFolder= */ null,
             Ring.RECORDS_MIN,
-            Spool.BYTES_MIN,
+            RecorderConfig.SPOOL_BYTES_MIN,
             own.clockSkewMicros(),
             /* container= */ null,
             Deploy.UNKNOWN);

@@ -23,10 +23,6 @@ public final class UncheckedSpool extends LeftSpool {
     super(path, channel);
   }
 
-  public static Place placeOf(Identity node) {
-    return new Place("", "", Long.toHexString(node.cluster()) + "-" + node.node() + ".spool");
-  }
-
   @Override
   @Nullable Label label() throws IOException {
     DataInputStream in = fromStart();

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
+import io.causeline.recorder.ring.Identity;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.causeline.wire.ByteReader;
@@ -64,5 +65,10 @@ public record Place(String folder, String folderKey, String name) {
     } catch (IOException outOfSight) {
       return "";
     }
+  }
+
+  /** That of a spool of 0.6.0. */
+  public static Place ofUncheckedSpool(Identity node) {
+    return new Place("", "", Long.toHexString(node.cluster()) + "-" + node.node() + ".spool");
   }
 }

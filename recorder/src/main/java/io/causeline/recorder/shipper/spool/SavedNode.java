@@ -210,7 +210,7 @@ public final class SavedNode {
     try {
       if (layoutOf(format) == UNCHECKED_LAYOUT) {
         Identity node = Label.readNode(in);
-        return new Heading(new Label(node, "", UncheckedSpool.placeOf(node)), in.count(), format);
+        return new Heading(new Label(node, "", Place.ofUncheckedSpool(node)), in.count(), format);
       }
       byte[] whose = in.blob();
       if (layoutOf(format) > LAYOUT || in.int64() != Checksum.of(layoutOf(format), whose)) {

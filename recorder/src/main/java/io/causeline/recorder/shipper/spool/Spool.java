@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
+import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.shipper.clock.UnmeasuredSpan;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
@@ -21,8 +22,6 @@ public final class Spool implements Batches {
 
   private static final int UNMEASURED_SPANS_MAX = 4;
 
-  /** A spool this small lies on the heap, so that an application's JVM can have one. */
-  public static final int BYTES_MIN = 256 << 10;
 
   /** The batches from one number up to another were made by a clock that was off by this much. */
   private record Jump(long from, long until, int micros) {}
@@ -48,7 +47,7 @@ public final class Spool implements Batches {
 
   public Spool(int capacity) {
     bytes =
-        capacity <= BYTES_MIN ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
+        capacity <= RecorderConfig.SPOOL_BYTES_MIN ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
   }
 
   public int capacity() {

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
+import io.causeline.recorder.OwnThreads;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -121,7 +122,7 @@ public final class SpoolFile {
       Files.deleteIfExists(draft);
       throw e;
     }
-    Sender.daemon(file::syncLabel, "causeline-spool").start();
+    OwnThreads.daemon(file::syncLabel, "causeline-spool").start();
     return file;
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.clock;
 
+import io.causeline.recorder.RecorderConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.MemoryNode;
@@ -98,7 +99,7 @@ class MeasuredClockTest {
   void afterALongOutageEachBatchStatesItsDriftFromTheNearerEnd(int driftPpm) {
     roundTrip(50_000, 50_000, 0);
     clock.start(Segment.onHeap(Ring.RECORDS_MIN));
-    Spool spool = new Spool(Spool.BYTES_MIN);
+    Spool spool = new Spool(RecorderConfig.SPOOL_BYTES_MIN);
     List<Long> wrongBy = new ArrayList<>();
     Consumer<byte[]> store =
         batch -> {

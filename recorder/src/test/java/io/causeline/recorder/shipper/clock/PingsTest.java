@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.clock;
 
+import io.causeline.recorder.RecorderConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.ring.Ring;
@@ -23,7 +24,7 @@ class PingsTest {
 
   private record Answer(int arrivesAt, AgentMessage.Pong pong) {}
 
-  private final Spool spool = new Spool(Spool.BYTES_MIN);
+  private final Spool spool = new Spool(RecorderConfig.SPOOL_BYTES_MIN);
   private final Pings pings = new Pings(spool);
   private final BatchWriter writer = new BatchWriter(1);
   private final Queue<OnItsWay> unanswered = new ArrayDeque<>();

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
+import io.causeline.recorder.HostAndPort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -106,7 +107,7 @@ class TlsTest {
   void refusesPlainTextOffLoopback() throws IOException {
     try (Selector selector = Selector.open();
         MockMonitor unused = new MockMonitor(cluster)) {
-      var wildcard = new InetSocketAddress(MonitorList.address(cluster.members.get(0)).getPort());
+      var wildcard = new InetSocketAddress(HostAndPort.address(cluster.members.get(0)).getPort());
       assertThatIOException()
           .isThrownBy(() -> new FrameSocket(wildcard, null, selector, this, new Yielding()))
           .withMessageContaining("credentials=DIR");

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.Place;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -435,7 +436,7 @@ class DeadNodeSearchTest {
     var frames = new ByteArrayOutputStream();
     frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "", 0, false, Deploy.UNKNOWN)));
     frames.write(AgentMessages.encode(new AgentMessage.Batch(jvm.batches.get(0))));
-    Path file = jvm.spool.resolveSibling(UncheckedSpool.placeOf(jvm.node).name());
+    Path file = jvm.spool.resolveSibling(Place.ofUncheckedSpool(jvm.node).name());
     Files.write(file, frames.toByteArray());
 
     Finder finder = successorOf(jvm);

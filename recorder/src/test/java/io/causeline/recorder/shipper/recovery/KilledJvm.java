@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -65,7 +66,7 @@ final class KilledJvm {
     folder.begin(node, RingFolders.beside(ring).ownPlace(), clock);
     try (FileChannel channel = FileChannel.open(ring, READ, WRITE)) {
       Segment segment = SegmentFile.mapAll(channel, RING_RECORDS);
-      Objects.requireNonNull(segment.saved).spoolIsAt(folder.placeOf(node));
+      Objects.requireNonNull(SavedSegment.nodeOf(segment)).spoolIsAt(folder.placeOf(node));
       run(segment, cluster.now() - (System.nanoTime() - nanos) / 1000, key, batchCount);
     }
     folder.keep(batches, -1, false);

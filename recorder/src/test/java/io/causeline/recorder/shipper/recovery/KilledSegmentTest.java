@@ -1,5 +1,8 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.shipper.spool.SavedSegment;
+import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.HeldRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Activity;
@@ -45,8 +48,7 @@ class KilledSegmentTest {
 
   private long nanos = 1_000_000_000_000L;
   private final Segment segment =
-      Segment.onHeap(RECORDS)
-          .with(new SavedNode(ByteBuffer.allocate(SavedNode.bytes(RECORDS)), RECORDS));
+      new SavedSegment(Segment.onHeap(RECORDS), new SavedNode(ByteBuffer.allocate(SavedNode.bytes(RECORDS)), RECORDS));
   private final RecordWriter recordWriter = new RecordWriter();
   private final Application application = new Application(recordWriter, segment, () -> nanos);
   private final Encoder encoder =
@@ -140,7 +142,7 @@ class KilledSegmentTest {
   void aStepWhoseHandlerStillRanStaysTentative() {
     pass(100);
     context.current().actor = new ActorState("Dock", "1", null, () -> "");
-    recordWriter.record(context, context.current(), RecordKind.STEP, "tick", 0, 0, new Hold());
+    recordWriter.record(context, context.current(), RecordKind.STEP, "tick", 0, 0, new HeldRecord());
     assertThat(shipped(0).entries()).map(it -> it.kind()).containsExactly(RecordKind.TENTATIVE);
   }
 
@@ -196,7 +198,7 @@ class KilledSegmentTest {
     Context[] threads = {new Context(), new Context(), new Context()};
     List<ActorState> docks =
         Stream.of("1", "a", "b").map(id -> new ActorState("Dock", id, null, () -> "")).toList();
-    Map<Integer, Hold> held = new HashMap<>();
+    Map<Integer, HeldRecord> held = new HashMap<>();
     for (int round = random.nextInt(60); round > 0; round--) {
       int which = random.nextInt(threads.length);
       Context thread = threads[which];
@@ -218,8 +220,8 @@ class KilledSegmentTest {
     }
   }
 
-  private Hold beginHeldStep(Context thread, ActorState actor) {
-    Hold hold = new Hold();
+  private HeldRecord beginHeldStep(Context thread, ActorState actor) {
+    HeldRecord hold = new HeldRecord();
     thread.current().actor = actor;
     recordWriter.record(thread, thread.current(), RecordKind.STEP, "tick", 0, 0, hold);
     actor.step++;
@@ -274,7 +276,7 @@ class KilledSegmentTest {
   void vouchesForNothingIfTheSenderWasKilledWithALossInHand() {
     pass(100);
     recordWriter.losses.dropped(true);
-    assertThat(new Losses(segment.memory).take(0, clock(0))).hasSize(1);
+    assertThat(new Losses(segment.memory).take(0, clock(0)::now)).hasSize(1);
     assertLeavesTheRestOut();
   }
 
@@ -299,7 +301,7 @@ class KilledSegmentTest {
   }
 
   private Transcript shipped(long frozenMicros, KeyedHash key) {
-    Spool spool = new Spool(Spool.BYTES_MIN);
+    Spool spool = new Spool(RecorderConfig.SPOOL_BYTES_MIN);
     MeasuredClock measured = clock(frozenMicros);
     new KilledSegment(segment, key).shipInto(spool::add, measured, measured.now());
     Transcript transcript = new Transcript();

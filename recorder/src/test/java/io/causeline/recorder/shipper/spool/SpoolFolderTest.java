@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
+import io.causeline.recorder.RecorderConfig;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +19,7 @@ class SpoolFolderTest {
   private static final Identity NODE = new Identity("dock", 5, 77, 1, 0);
 
   private final MeasuredClock clock = new MeasuredClock(() -> 0, 0);
-  private final Spool batches = new Spool(Spool.BYTES_MIN);
+  private final Spool batches = new Spool(RecorderConfig.SPOOL_BYTES_MIN);
   private final BatchWriter writer = new BatchWriter(NODE.node());
 
   @Test

@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.HeldRecord;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -28,7 +29,7 @@ public final class HandOverStress {
     private final ActorState actor = SmallRing.actor("dock");
     private final Recorder recorder = ring.recorderFor(actor);
     private final Context context = new Context();
-    private final Hold hold = new Hold();
+    private final HeldRecord hold = new HeldRecord();
     private boolean handedOver;
 
     Step() {

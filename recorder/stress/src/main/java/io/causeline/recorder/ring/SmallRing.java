@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.Slots;
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.RecordWriter;
@@ -66,7 +67,7 @@ final class SmallRing {
     activity.latest = Stamp.record(1, mark);
     Payload payload = new Payload();
     reading.pack(actor, null, payload);
-    return ring.write(RecordKind.STEP, activity, actor, reading, payload, mark, mark, clock);
+    return Slots.write(ring, RecordKind.STEP, activity, actor, reading, payload, mark, mark, clock);
   }
 
   /** Takes the next record and returns its mark: 0 if there is none, and -1 if it is torn. */
