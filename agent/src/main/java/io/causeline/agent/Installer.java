@@ -12,7 +12,7 @@ import io.causeline.agent.weave.SendingCalls;
 import io.causeline.agent.weave.TestRunners;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.CallStamps;
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.recorder.fields.Modules;
 import io.causeline.recorder.launch.ShipperKeeper;

@@ -2,7 +2,7 @@ package io.causeline.recorder;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.fields.Namesakes;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Ring;

@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.base.KeyedHash;
+import io.causeline.recorder.base.Log;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.Payload;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.causeline.recorder.base.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

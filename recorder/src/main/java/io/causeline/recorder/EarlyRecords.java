@@ -1,7 +1,6 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.fields.IdForm;
-import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;

@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.base.Direct;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.jit.DontInline;
 import java.io.IOException;
 import java.io.InputStream;

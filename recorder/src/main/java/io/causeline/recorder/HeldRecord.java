@@ -2,7 +2,6 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Payload;

@@ -2,8 +2,6 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.recorder.fields.Reading;
-import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Hold;

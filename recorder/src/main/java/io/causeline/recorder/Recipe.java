@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Payload;

@@ -1,20 +1,18 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.base.Locator;
+import io.causeline.recorder.base.Memory;
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.LoadedClasses;
-import io.causeline.recorder.fields.Reading;
-import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.fields.SendFinder;
 import io.causeline.recorder.fields.Sightings;
-import io.causeline.recorder.fields.Snapshot;
-import io.causeline.recorder.fields.UnrecordedEvents;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Losses;
-import io.causeline.recorder.ring.Memory;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;

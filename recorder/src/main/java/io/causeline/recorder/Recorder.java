@@ -2,11 +2,11 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.base.Locator;
+import io.causeline.recorder.base.Sites;
+import io.causeline.recorder.base.ThreadNames;
 import io.causeline.recorder.fields.LoadedClasses;
-import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.SendFinder;
-import io.causeline.recorder.fields.UnrecordedEvents;
 import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.launch.ShipperKeeper;
 import io.causeline.recorder.ring.Hold;

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.base.HostAndPort;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.shipper.link.MonitorList;

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.fields.AppliedPlan;
 
 /** All that an application thread needs in order to record, changed by one volatile write. */
 public record Recording(Registration registration, AppliedPlan appliedPlan) {}

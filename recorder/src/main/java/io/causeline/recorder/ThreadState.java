@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.fields.AppliedPlan;
 import org.jspecify.annotations.Nullable;
 
 /**

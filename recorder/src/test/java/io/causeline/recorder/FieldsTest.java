@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import static io.causeline.wire.Values.UNREADABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.recorder.doubles.Transcript;
 import io.causeline.recorder.doubles.Transcript.Entry;

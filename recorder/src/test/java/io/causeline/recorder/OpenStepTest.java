@@ -3,8 +3,8 @@ package io.causeline.recorder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.doubles.MemoryNode;
-import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;

@@ -20,7 +20,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.base.Sites;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.jit.DontInline;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace;
 
-import io.causeline.recorder.ClassBits;
-import io.causeline.recorder.ClassTable;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.ClassBits;
+import io.causeline.recorder.base.ClassTable;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.Stable;
 import java.util.function.Function;

@@ -1,9 +1,9 @@
 package io.causeline.agent.trace;
 
-import io.causeline.recorder.ClassBits;
-import io.causeline.recorder.Direct;
-import io.causeline.recorder.LastingClasses;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.ClassBits;
+import io.causeline.recorder.base.Direct;
+import io.causeline.recorder.base.LastingClasses;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;

@@ -3,7 +3,7 @@ package io.causeline.agent.trace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.wire.gate.GateRoll;
 import io.causeline.wire.gate.TestEnd;
 import io.causeline.wire.gate.TestName;

@@ -1,7 +1,7 @@
 package io.causeline.agent.trace;
 
-import io.causeline.recorder.Locator;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.base.Locator;
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.fields.Modules;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.causeline.agent.weave;
 
 import io.causeline.agent.trace.Framework;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

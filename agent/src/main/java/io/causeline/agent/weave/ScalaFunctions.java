@@ -2,7 +2,7 @@ package io.causeline.agent.weave;
 
 import static org.objectweb.asm.commons.InstructionAdapter.OBJECT_TYPE;
 
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.util.List;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;

@@ -5,7 +5,7 @@ import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
-import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import java.io.IOException;

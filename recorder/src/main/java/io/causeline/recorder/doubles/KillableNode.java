@@ -1,15 +1,15 @@
 package io.causeline.recorder.doubles;
 
-import io.causeline.recorder.shipper.spool.SavedSegment;
-import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.shipper.Sender;
 import io.causeline.recorder.shipper.SenderTask;
 import io.causeline.recorder.shipper.recovery.DeadNode;
 import io.causeline.recorder.shipper.recovery.KilledSegment;
 import io.causeline.recorder.shipper.spool.SavedNode;
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

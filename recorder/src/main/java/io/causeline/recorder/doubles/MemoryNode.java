@@ -1,15 +1,15 @@
 package io.causeline.recorder.doubles;
 
 import io.causeline.recorder.Application;
-import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.Yielding;
-import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
+import io.causeline.recorder.shipper.encode.Encoder;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.ForkedSend;
 import java.nio.charset.StandardCharsets;

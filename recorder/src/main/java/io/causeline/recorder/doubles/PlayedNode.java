@@ -1,15 +1,13 @@
 package io.causeline.recorder.doubles;
 
-import io.causeline.recorder.OwnThreads;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.causeline.recorder.Application;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.Sender;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
-import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.link.Dialer;
+import io.causeline.recorder.shipper.link.Pings;
 import io.causeline.recorder.shipper.link.Uplink;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Keys;

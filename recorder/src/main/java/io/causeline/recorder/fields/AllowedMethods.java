@@ -1,6 +1,6 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.wire.Glob;
 import io.causeline.wire.HarmlessMethods;
 import java.io.InputStream;

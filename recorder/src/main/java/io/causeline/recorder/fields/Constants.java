@@ -1,6 +1,6 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.base.ClassTable;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.TypeNames;
 import io.causeline.wire.Values;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the names of Scala's constants without {@code toString}, which is application code. */
-final class Constants {
+public final class Constants {
   static final String ENUMERATED = "scala.Enumeration$Val";
 
   private static final String SYMBOLS = "~=<>!#%^&|*/+-:\\?@";
@@ -52,7 +52,7 @@ final class Constants {
   }
 
   /** Whether a rule's name for a type fits one of the cases of an enum that may have this class. */
-  static boolean hasCase(Class<?> type, String written) {
+  public static boolean hasCase(Class<?> type, String written) {
     if (!isEnumCase(type)) {
       return false;
     }

@@ -1,7 +1,7 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.ClassTable;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.ClassTable;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.jit.ForceInline;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

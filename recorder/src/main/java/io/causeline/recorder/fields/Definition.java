@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What the sender has to know of a {@link Reading}. */
+/** What the sender has to know of a {@code Reading}. */
 public final class Definition {
   public final Role role;
   public final IdForm idForm;
@@ -22,7 +22,7 @@ public final class Definition {
   /** The role's place among those of its assignment, once this has been decoded. */
   public int roleNumber;
 
-  Definition(Role role, IdForm idForm, @Nullable Shape shape, boolean[] hashed) {
+  public Definition(Role role, IdForm idForm, @Nullable Shape shape, boolean[] hashed) {
     this.role = role;
     this.idForm = idForm;
     this.shape = shape;
@@ -34,7 +34,7 @@ public final class Definition {
     hashesAField = any;
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter out = new ByteWriter();
     role.write(out);
     out.varint(idForm.ordinal()).varint(hashed.length);

@@ -1,6 +1,6 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.base.ClassTable;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.ClassTable;
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.ClassTable;
+import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.fields.ElementSources.Listing;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
@@ -62,16 +62,16 @@ public final class FieldPath {
     }
   }
 
-  FieldPath(Class<?> messageClass, String path, AllowedMethods methods) {
+  public FieldPath(Class<?> messageClass, String path, AllowedMethods methods) {
     this(path, methods, part -> PathParts.find(messageClass, part, methods));
   }
 
   /** Whether the class lacks the path's first part. */
-  static boolean isAbsent(Class<?> messageClass, String path) {
+  public static boolean isAbsent(Class<?> messageClass, String path) {
     return PathParts.find(messageClass, path.split("\\.|(?<=\\[])", 2)[0]) == PathPart.ABSENT;
   }
 
-  static FieldPath of(String name, PathPart member) {
+  public static FieldPath of(String name, PathPart member) {
     return new FieldPath(name, AllowedMethods.ONLY_HARMLESS, only -> member);
   }
 
@@ -97,17 +97,17 @@ public final class FieldPath {
     }
   }
 
-  boolean callsMethod() {
+  public boolean callsMethod() {
     return elements != null || head.contains("()");
   }
 
-  boolean readsElements() {
+  public boolean readsElements() {
     return elements != null;
   }
 
   /** Puts the field's value. It needs {@code listed} only if it {@link #readsElements}. */
   @ForceInline
-  void read(Object message, Payload into, @Nullable Listings listed) {
+  public void read(Object message, Payload into, @Nullable Listings listed) {
     Stored known = stored;
     if (known == null || !known.read(message, into)) {
       readAny(message, into, listed);

@@ -9,7 +9,7 @@ import java.util.Map;
  * The collections that have been listed for one record. Rules pair the fields of an element by
  * position, so all must come from one listing, even if another thread changes the collection.
  */
-final class Listings {
+public final class Listings {
   private final Map<String, IdentityHashMap<Object, Listing>> byPath = new HashMap<>(4);
 
   /** Those at this path, by the object from which the path starts. */

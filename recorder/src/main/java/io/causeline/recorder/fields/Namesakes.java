@@ -1,6 +1,6 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.TypeNames;
 import java.util.List;
@@ -17,7 +17,7 @@ public final class Namesakes {
   public static final Namesakes NONE = new Namesakes(Set.of(), null);
 
   /** An answer that may be unknown. */
-  enum Fit {
+  public enum Fit {
     NO,
     MAYBE,
     YES
@@ -33,7 +33,7 @@ public final class Namesakes {
   }
 
   /** Runs the action whenever a name that was in doubt may no longer be. */
-  void onLateAnswer(Runnable action) {
+  public void onLateAnswer(Runnable action) {
     if (search != null) {
       search.onLateAnswer(action);
     }
@@ -51,7 +51,7 @@ public final class Namesakes {
   }
 
   /** For a name that fits this ancestor of a message's class. */
-  Fit fit(String written, String ancestor) {
+  public Fit fit(String written, String ancestor) {
     if (TypeNames.matches(written, ancestor, own)) {
       return Fit.YES;
     }

@@ -10,7 +10,7 @@ import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
 
 /** One part of a field's path, {@code name} or {@code name()}, as found in one class. */
-abstract class PathPart {
+public abstract class PathPart {
   /** What a class that lacks the name has. */
   static final PathPart ABSENT = new Unreadable();
 
@@ -53,7 +53,7 @@ abstract class PathPart {
   }
 
   /** What a getter with no argument says of the running thread, whatever the owner. */
-  static PathPart ofThread(MethodHandle getter) {
+  public static PathPart ofThread(MethodHandle getter) {
     return new OfThread(getter);
   }
 

@@ -1,6 +1,6 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.Shape;

@@ -2,8 +2,8 @@ package io.causeline.recorder.fields;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.causeline.recorder.ClassTable;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.ClassTable;
+import io.causeline.recorder.base.Privileged;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;

@@ -1,6 +1,6 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.base.ClassTable;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.Values;
 import java.lang.reflect.Field;

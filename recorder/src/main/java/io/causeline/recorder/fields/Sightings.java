@@ -1,8 +1,8 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.Application;
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
+import io.causeline.recorder.base.OwnThreads;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Sighting;
@@ -37,11 +37,11 @@ public final class Sightings {
   private record Fresh(Role role, EventKind event, WeakReference<Class<?>> type) {}
 
   /** For a start, the class is the actor's. */
-  void add(Role role, EventKind event, Class<?> type) {
+  public void add(Role role, EventKind event, Class<?> type) {
     fresh.add(new Fresh(role, event, new WeakReference<>(type)));
   }
 
-  void addRefusedMethod(String name) {
+  public void addRefusedMethod(String name) {
     refusedMethods.add(name);
   }
 

@@ -1,6 +1,6 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.jit.Stable;

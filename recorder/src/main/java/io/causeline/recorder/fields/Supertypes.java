@@ -22,7 +22,7 @@ public final class Supertypes {
   }
 
   /** The binary name by which rules know a class. */
-  static String nameOf(Class<?> type) {
+  public static String nameOf(Class<?> type) {
     return type.isLocalClass() ? TypeNames.ofLocal(type.getName()) : type.getName();
   }
 
@@ -46,7 +46,7 @@ public final class Supertypes {
   }
 
   /** Enum constants and specialized classes have classes of their own, which no source names. */
-  static Class<?> inSource(Class<?> type) {
+  public static Class<?> inSource(Class<?> type) {
     Class<?> parent = type.getSuperclass();
     boolean made =
         parent != null

@@ -1,8 +1,9 @@
 package io.causeline.recorder.launch;
 
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.ring.SegmentFile;
+import io.causeline.recorder.shipper.MemoryLimit;
 import io.causeline.recorder.shipper.Shipper;
+import io.causeline.recorder.shipper.spool.SegmentFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How a {@link Shipper} is started, and whether there is room for one. */
-final class ShipperCommand {
+public final class ShipperCommand {
   /** What the process takes beside its spool and the segment, with its heap full. */
   private static final long PROCESS_BYTES = 72 << 20;
 
@@ -85,7 +86,7 @@ final class ShipperCommand {
    * Refuses unless the container holds the process both now and with the application's heap full.
    * Kubernetes kills all of a container's processes when one of them takes too much.
    */
-  static void requireRoom(@Nullable MemoryLimit limit, long heapBytes, RecorderConfig config)
+  public static void requireRoom(@Nullable MemoryLimit limit, long heapBytes, RecorderConfig config)
       throws IOException {
     if (limit == null) {
       return;

@@ -1,15 +1,11 @@
 package io.causeline.recorder.launch;
 
-import io.causeline.recorder.OwnThreads;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.function.Predicate.not;
-
 import io.causeline.recorder.Application;
-import io.causeline.recorder.Log;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.Log;
+import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.ClassPath;
 import io.causeline.recorder.fields.LoadedClasses;
@@ -17,10 +13,11 @@ import io.causeline.recorder.fields.Sightings;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
-import io.causeline.recorder.ring.SegmentFile;
+import io.causeline.recorder.shipper.MemoryLimit;
 import io.causeline.recorder.shipper.Sender;
 import io.causeline.recorder.shipper.Shipper;
 import io.causeline.recorder.shipper.recovery.RingFolders;
+import io.causeline.recorder.shipper.spool.SegmentFile;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.ForkedSend;
 import java.io.BufferedReader;

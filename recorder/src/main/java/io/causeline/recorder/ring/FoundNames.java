@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.base.Memory;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
 import java.util.List;

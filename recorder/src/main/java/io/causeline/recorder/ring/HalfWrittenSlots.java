@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import io.causeline.recorder.base.Memory;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;

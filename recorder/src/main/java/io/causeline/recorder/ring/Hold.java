@@ -1,12 +1,10 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.Slots;
-import static java.util.Objects.requireNonNull;
-
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Registration;
-import io.causeline.recorder.fields.RoleReader;
+import io.causeline.recorder.RoleReader;
+import io.causeline.recorder.Slots;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;

@@ -1,8 +1,6 @@
 package io.causeline.recorder.ring;
 
-import java.util.function.LongSupplier;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.causeline.recorder.base.Memory;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
@@ -13,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Elements;

@@ -2,6 +2,7 @@ package io.causeline.recorder.ring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.recorder.base.Memory;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Notice.Peer.Change;
 import java.util.ArrayList;

@@ -2,8 +2,9 @@ package io.causeline.recorder.ring;
 
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
-import io.causeline.recorder.Direct;
-import io.causeline.recorder.fields.Reading;
+import io.causeline.recorder.Reading;
+import io.causeline.recorder.base.Direct;
+import io.causeline.recorder.base.Memory;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.jit.Stable;

@@ -7,6 +7,7 @@ import static io.causeline.recorder.ring.Ring.OVERFLOW_SHIFT;
 import static io.causeline.recorder.ring.Ring.PREVIOUS_BITS;
 import static io.causeline.recorder.ring.Ring.READING_SHIFT;
 
+import io.causeline.recorder.base.Memory;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;

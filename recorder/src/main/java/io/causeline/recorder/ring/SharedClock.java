@@ -1,6 +1,7 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.Direct;
+import io.causeline.recorder.base.Memory;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.jit.Stable;

@@ -1,14 +1,10 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.recorder.shipper.spool.SavedNode;
-import io.causeline.recorder.shipper.spool.SavedSegment;
-import io.causeline.recorder.OwnThreads;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.causeline.recorder.Application;
-import io.causeline.recorder.KeyedHash;
-import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.KeyedHash;
+import io.causeline.recorder.base.Log;
+import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Losses;
 import io.causeline.recorder.ring.RecordingOrder;
@@ -16,16 +12,18 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.Yielding;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
-import io.causeline.recorder.shipper.clock.Pings;
+import io.causeline.recorder.shipper.encode.Encoder;
 import io.causeline.recorder.shipper.link.Dialer;
+import io.causeline.recorder.shipper.link.Pings;
 import io.causeline.recorder.shipper.link.Uplink;
 import io.causeline.recorder.shipper.recovery.DeadNode;
-import io.causeline.recorder.shipper.recovery.DeadNodeSearch;
 import io.causeline.recorder.shipper.recovery.RingFolders;
 import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Moment;
 import io.causeline.recorder.shipper.spool.Place;
 import io.causeline.recorder.shipper.spool.PlanDate;
+import io.causeline.recorder.shipper.spool.SavedNode;
+import io.causeline.recorder.shipper.spool.SavedSegment;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.recorder.shipper.spool.SpoolFolder;
 import io.causeline.recorder.shipper.spool.UnheardNote;

@@ -1,12 +1,12 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.Application;
-import io.causeline.recorder.Log;
-import io.causeline.recorder.Privileged;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.Log;
+import io.causeline.recorder.base.OwnThreads;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Segment;
@@ -14,7 +14,6 @@ import io.causeline.recorder.ring.Yielding;
 import io.causeline.recorder.shipper.link.CredentialsFolder;
 import io.causeline.recorder.shipper.link.Dialer;
 import io.causeline.recorder.shipper.link.Uplink;
-import io.causeline.recorder.shipper.recovery.DeadNodeSearch;
 import io.causeline.recorder.shipper.recovery.RingFolders;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,9 +1,7 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.recorder.OwnThreads;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.causeline.recorder.Application;
+import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.ring.Identity;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;

@@ -1,17 +1,16 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.recorder.OwnThreads;
 import io.causeline.recorder.Application;
-import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.Log;
+import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.fields.Sightings;
-import io.causeline.recorder.launch.MemoryLimit;
 import io.causeline.recorder.launch.ShipperKeeper;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
-import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.shipper.recovery.RingFolders;
+import io.causeline.recorder.shipper.spool.SegmentFile;
 import io.causeline.wire.Deploy;
 import io.causeline.wire.ForkedSend;
 import io.causeline.wire.Release;

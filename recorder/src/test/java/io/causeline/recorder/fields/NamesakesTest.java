@@ -3,8 +3,10 @@ package io.causeline.recorder.fields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.ActorState;
+import io.causeline.recorder.AppliedPlan;
 import io.causeline.recorder.Await;
 import io.causeline.recorder.RecorderTest;
+import io.causeline.recorder.RoleReader;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;

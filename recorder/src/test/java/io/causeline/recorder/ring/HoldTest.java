@@ -1,31 +1,20 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.HeldRecord;
-import static io.causeline.wire.RecordKind.ASIDE;
-import static io.causeline.wire.RecordKind.CONFIRMED;
-import static io.causeline.wire.RecordKind.SEND;
-import static io.causeline.wire.RecordKind.START;
-import static io.causeline.wire.RecordKind.STEP;
-import static io.causeline.wire.RecordKind.STRAND;
-import static io.causeline.wire.RecordKind.TENTATIVE;
-import static io.causeline.wire.RecordKind.WITHDRAWN;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
-
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.HeldRecord;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderTest;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.recorder.doubles.Transcript;
 import io.causeline.recorder.doubles.Transcript.Entry;
-import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
+import io.causeline.recorder.shipper.encode.Encoder;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;

@@ -2,6 +2,7 @@ package io.causeline.recorder.ring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.base.Memory;
 import io.causeline.wire.Notice;
 import org.junit.jupiter.api.Test;
 

@@ -1,10 +1,8 @@
 package io.causeline.recorder.shipper;
 
 import io.causeline.recorder.RecorderConfig;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.causeline.recorder.shipper.clock.MeasuredClock;
-import io.causeline.recorder.shipper.clock.Pings;
+import io.causeline.recorder.shipper.link.Pings;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.Slices;
 import io.causeline.wire.batch.BatchWriter;

@@ -7,7 +7,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;

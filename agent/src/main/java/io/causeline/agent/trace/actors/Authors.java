@@ -2,7 +2,7 @@ package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
-import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.fields.Supertypes;
 import io.causeline.recorder.jit.DontInline;

@@ -16,7 +16,7 @@ import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.base.Sites;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import java.util.Map;

@@ -10,7 +10,7 @@ import io.causeline.agent.trace.core.Activation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.ThreadNames;
+import io.causeline.recorder.base.ThreadNames;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Undelivered;

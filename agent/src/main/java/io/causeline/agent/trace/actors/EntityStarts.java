@@ -12,7 +12,7 @@ import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Folds;
 import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.base.Sites;
 import java.util.HashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

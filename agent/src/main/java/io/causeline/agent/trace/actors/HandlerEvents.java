@@ -9,7 +9,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.core.PersistenceLane;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.base.Sites;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WriteOutcome;

@@ -10,7 +10,7 @@ import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.sharding.Extractors;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;

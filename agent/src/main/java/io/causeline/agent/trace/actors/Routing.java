@@ -5,7 +5,7 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
-import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.jit.DontInline;
 import java.util.List;
 

@@ -13,7 +13,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.tasks.ObservableChange;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.ThreadNames;
+import io.causeline.recorder.base.ThreadNames;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.LossCause;
 import java.net.URLDecoder;

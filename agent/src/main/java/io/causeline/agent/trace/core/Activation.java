@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.recorder.HeldRecord;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
@@ -24,7 +23,8 @@ import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.HeldRecord;
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.EventKind;

@@ -11,7 +11,7 @@ import io.causeline.agent.trace.tasks.Employer;
 import io.causeline.agent.trace.tasks.OneThread;
 import io.causeline.agent.trace.tasks.Pools;
 import io.causeline.agent.trace.tasks.Threads;
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;

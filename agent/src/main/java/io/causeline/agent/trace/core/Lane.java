@@ -1,8 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.recorder.HeldRecord;
-import static java.util.Objects.requireNonNull;
-
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
@@ -20,11 +17,12 @@ import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.Direct;
 import io.causeline.recorder.EventWriter;
+import io.causeline.recorder.HeldRecord;
 import io.causeline.recorder.OpenStep;
-import io.causeline.recorder.Privileged;
-import io.causeline.recorder.Sites;
+import io.causeline.recorder.base.Direct;
+import io.causeline.recorder.base.Privileged;
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Hold;

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.remoting;
 
-import static io.causeline.recorder.Direct.UNSAFE;
+import static io.causeline.recorder.base.Direct.UNSAFE;
 
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.jit.ForceInline;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

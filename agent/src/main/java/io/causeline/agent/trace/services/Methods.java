@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.services;
 
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.lang.reflect.Method;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.sharding;
 
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;

@@ -8,7 +8,7 @@ import io.causeline.agent.trace.sharding.Operand.Real;
 import io.causeline.agent.trace.sharding.Operand.Some;
 import io.causeline.agent.trace.sharding.Operand.Special;
 import io.causeline.agent.trace.sharding.Operand.Whole;
-import io.causeline.recorder.Direct;
+import io.causeline.recorder.base.Direct;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;

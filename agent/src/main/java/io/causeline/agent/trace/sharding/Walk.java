@@ -7,7 +7,7 @@ import io.causeline.agent.trace.sharding.Operand.Real;
 import io.causeline.agent.trace.sharding.Operand.Some;
 import io.causeline.agent.trace.sharding.Operand.Special;
 import io.causeline.agent.trace.sharding.Operand.Whole;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Modifier;

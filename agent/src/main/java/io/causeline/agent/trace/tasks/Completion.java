@@ -4,7 +4,7 @@ import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.ThreadNames;
+import io.causeline.recorder.base.ThreadNames;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import java.util.function.Function;

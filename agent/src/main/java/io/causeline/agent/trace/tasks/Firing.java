@@ -8,7 +8,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.weave.StandIns;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.base.ClassBits;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;

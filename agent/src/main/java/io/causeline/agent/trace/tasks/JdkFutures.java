@@ -3,7 +3,7 @@ package io.causeline.agent.trace.tasks;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.ActorState;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
-import io.causeline.recorder.ThreadNames;
+import io.causeline.recorder.base.ThreadNames;
 import io.causeline.recorder.jit.ForceInline;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;

@@ -8,7 +8,7 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.Privileged;
+import io.causeline.recorder.base.Privileged;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;

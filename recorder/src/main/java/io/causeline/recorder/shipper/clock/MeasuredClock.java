@@ -142,17 +142,17 @@ public final class MeasuredClock {
   }
 
   /** The longest freeze of this clock that the last sample may have hidden, by a slow ping. */
-  long doubtNanos() {
+  public long doubtNanos() {
     return lastHighestOffset - highestOffset;
   }
 
   /** How far behind this clock is if there was such a freeze. */
-  int errorIfFrozen() {
+  public int errorIfFrozen() {
     return micros(lastHighestOffset - offsetNanos);
   }
 
   /** Null unless the last sample came after a long time, and showed neither a jump nor a slew. */
-  @Nullable UnmeasuredSpan unmeasured() {
+  @Nullable public UnmeasuredSpan unmeasured() {
     return unmeasured;
   }
 

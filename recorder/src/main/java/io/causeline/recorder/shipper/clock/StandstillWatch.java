@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * clocks. Its offset from this machine's clock then falls faster than any slew can explain, and
  * stays down. See journal/decisions/standstills.md.
  */
-final class StandstillWatch {
+public final class StandstillWatch {
   /** Linux lets nobody change a clock's pace by more than one part in this. */
   private static final long SLEW_DIVISOR = 10;
 
@@ -54,7 +54,7 @@ final class StandstillWatch {
    * Takes the same as {@link MeasuredClock#sample}, and the offset after it. Gives a standstill
    * once it is certain.
    */
-  Notice.@Nullable Standstill sample(
+  public Notice.@Nullable Standstill sample(
       long sentNanos, long receivedNanos, long time, long error, long aheadMicros) {
     long lowest = (time - error) * 1000 - receivedNanos;
     long highest = (time + error + 1) * 1000 - sentNanos;
@@ -92,7 +92,7 @@ final class StandstillWatch {
   }
 
   /** How far this offset is too low, if the recent falls were only one monitor's. */
-  int disputedMicros(long aheadMicros) {
+  public int disputedMicros(long aheadMicros) {
     long micros = 0;
     for (Dispute dispute : disputes) {
       micros = Math.max(micros, dispute.aheadMicros - aheadMicros);
@@ -101,7 +101,7 @@ final class StandstillWatch {
   }
 
   /** Whether the time has just fallen back, and may yet catch up. */
-  boolean isUndecided() {
+  public boolean isUndecided() {
     return undecided;
   }
 }

@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
-import io.causeline.recorder.HostAndPort;
+import io.causeline.recorder.base.HostAndPort;
 import io.causeline.recorder.ring.Yielding;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;

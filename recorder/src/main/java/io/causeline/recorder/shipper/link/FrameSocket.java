@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.ring.Yielding;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;

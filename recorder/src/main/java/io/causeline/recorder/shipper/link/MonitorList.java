@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
-import io.causeline.recorder.HostAndPort;
+import io.causeline.recorder.base.HostAndPort;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;

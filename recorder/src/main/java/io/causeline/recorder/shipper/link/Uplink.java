@@ -2,10 +2,9 @@ package io.causeline.recorder.shipper.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
-import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.spool.Batches;
 import io.causeline.wire.Deploy;
 import io.causeline.wire.Slices;

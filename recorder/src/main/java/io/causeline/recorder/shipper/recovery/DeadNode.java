@@ -2,12 +2,12 @@ package io.causeline.recorder.shipper.recovery;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
-import io.causeline.recorder.shipper.clock.Pings;
 import io.causeline.recorder.shipper.link.Dialer;
+import io.causeline.recorder.shipper.link.Pings;
 import io.causeline.recorder.shipper.link.Uplink;
 import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.Spool;
@@ -27,7 +27,7 @@ public final class DeadNode implements Uplink.Source {
   /** With no answer for this long it lets go, since another finder may reach the monitors. */
   private static final long UNANSWERED_MAX = SECONDS.toNanos(15);
 
-  enum Outcome {
+  public enum Outcome {
     ENDED,
     /** It has sent what it safely could, and another finder may be able to send more. */
     INCOMPLETE,
@@ -37,7 +37,7 @@ public final class DeadNode implements Uplink.Source {
   }
 
   /** What a finder knows of a node's death from one attempt to the next. */
-  static final class Death {
+  public static final class Death {
     /** The local time at which it was known to be dead. */
     final long foundAt;
 
@@ -45,19 +45,19 @@ public final class DeadNode implements Uplink.Source {
     long stoppedBy = Long.MAX_VALUE;
 
     /** Whether other finders have had their time. */
-    boolean overdue;
+    public boolean overdue;
 
     boolean saidUnreachable;
 
     /** Null until the files have been read for it. */
     @Nullable PlanDate plan;
 
-    Death(long foundAt) {
+    public Death(long foundAt) {
       this.foundAt = foundAt;
     }
   }
 
-  final Remains remains;
+  public final Remains remains;
 
   private final Death death;
   private final Dialer dialer;
@@ -84,7 +84,7 @@ public final class DeadNode implements Uplink.Source {
     return dead;
   }
 
-  DeadNode(Remains remains, Death death, Dialer dialer, RecorderConfig config) {
+  public DeadNode(Remains remains, Death death, Dialer dialer, RecorderConfig config) {
     this.remains = remains;
     this.death = death;
     this.dialer = dialer;
@@ -115,12 +115,12 @@ public final class DeadNode implements Uplink.Source {
     return outcome == null;
   }
 
-  @Nullable Outcome outcome() {
+  @Nullable public Outcome outcome() {
     return outcome;
   }
 
   /** As a monitor has named them; empty if none has welcomed the node. */
-  List<String> members() {
+  public List<String> members() {
     return members;
   }
 

@@ -1,19 +1,19 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.SavedSegment;
-import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.ring.HalfWrittenSlots;
 import io.causeline.recorder.ring.Losses;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
-import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.ring.SharedClock;
 import io.causeline.recorder.ring.Yielding;
-import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
+import io.causeline.recorder.shipper.encode.Encoder;
 import io.causeline.recorder.shipper.spool.SavedBatches;
 import io.causeline.recorder.shipper.spool.SavedNode;
+import io.causeline.recorder.shipper.spool.SavedSegment;
+import io.causeline.recorder.shipper.spool.SegmentFile;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.batch.FinishedBatch;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.BatchHeader;

@@ -4,7 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.shipper.spool.SpoolFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,16 +19,16 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Another JVM's file. Whoever gets its lock knows that all who wrote it have ended. */
-abstract class LeftFile implements Closeable {
+public abstract class LeftFile implements Closeable {
   /** What a finder tells later ones, by an empty file beside this one. */
-  enum Mark {
+  public enum Mark {
     /** It has shipped what it could, and waits for a finder with more. */
     WAITING,
     /** It has told recovered monitors of this run, which belongs to an earlier history. */
     TOLD
   }
 
-  final Path path;
+  public final Path path;
   final FileChannel channel;
 
   LeftFile(Path path, FileChannel channel) {
@@ -56,7 +56,7 @@ abstract class LeftFile implements Closeable {
   }
 
   /** False too if whoever had the lock has removed the file. */
-  boolean tryLock() throws IOException {
+  public boolean tryLock() throws IOException {
     return channel.tryLock(0, lockedBytes(), false) != null && Files.exists(path);
   }
 
@@ -65,7 +65,7 @@ abstract class LeftFile implements Closeable {
   }
 
   /** Only for a file that is locked. An earlier mark stays as it is. */
-  void mark(Mark mark) {
+  public void mark(Mark mark) {
     try {
       if (!has(mark)) {
         Files.createFile(pathOf(mark));
@@ -75,12 +75,12 @@ abstract class LeftFile implements Closeable {
     }
   }
 
-  boolean has(Mark mark) {
+  public boolean has(Mark mark) {
     return Files.exists(pathOf(mark));
   }
 
   /** Zero if it has no such mark. */
-  Duration ageOf(Mark mark) {
+  public Duration ageOf(Mark mark) {
     long madeAt = pathOf(mark).toFile().lastModified();
     return Duration.ofMillis(madeAt == 0 ? 0 : Math.max(0, System.currentTimeMillis() - madeAt));
   }
@@ -93,7 +93,7 @@ abstract class LeftFile implements Closeable {
     Log.warn(path + " is of an older release, so its records are left out under a gap");
   }
 
-  void delete() throws IOException {
+  public void delete() throws IOException {
     try {
       Files.deleteIfExists(path);
       for (Mark mark : Mark.values()) {

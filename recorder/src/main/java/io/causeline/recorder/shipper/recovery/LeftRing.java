@@ -1,11 +1,11 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.KeyedHash;
-import io.causeline.recorder.Log;
-import io.causeline.recorder.ring.SegmentFile;
+import io.causeline.recorder.base.KeyedHash;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.SavedNode;
+import io.causeline.recorder.shipper.spool.SegmentFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -17,15 +17,15 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Another JVM's {@link SegmentFile}. */
-final class LeftRing extends LeftFile {
+public final class LeftRing extends LeftFile {
   /** A file that its finder cannot ship at all waits this long for one that can. */
-  static final Duration KEPT = Duration.ofMinutes(10);
+  public static final Duration KEPT = Duration.ofMinutes(10);
 
   private LeftRing(Path path, FileChannel channel) {
     super(path, channel);
   }
 
-  static @Nullable LeftRing open(Path path) throws IOException {
+  static @Nullable public LeftRing open(Path path) throws IOException {
     return open(path, LeftRing::new);
   }
 
@@ -98,7 +98,7 @@ final class LeftRing extends LeftFile {
   }
 
   /** Only for a file that is locked. It copies through the channel, so that the lock stays. */
-  void moveTo(Path folder) throws IOException {
+  public void moveTo(Path folder) throws IOException {
     Path draft = Files.createTempFile(folder, null, ".new");
     try {
       try (var out = Files.newOutputStream(draft)) {

@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.spool.Boot;
@@ -59,7 +59,7 @@ public class LeftSpool extends LeftFile {
   }
 
   /** Null if it is damaged. */
-  final byte @Nullable [] firstFrame() throws IOException {
+  public final byte @Nullable [] firstFrame() throws IOException {
     return frame(fromStart(), SpoolFile.FRAME_MARK, SpoolFile.LABELS_KEY);
   }
 

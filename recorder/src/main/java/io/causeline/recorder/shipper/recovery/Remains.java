@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param segment reads the ring's file, except in a simulation
  * @param lacksFile whether the one of the two files that is not here may exist out of its sight
  */
-record Remains(
+public record Remains(
     Identity node,
     @Nullable LeftSpool spool,
     @Nullable LeftRing ring,
@@ -25,7 +25,7 @@ record Remains(
   }
 
   /** The one that is likelier to outlast a container; null if it has none. */
-  @Nullable LeftFile lastingFile() {
+  @Nullable public LeftFile lastingFile() {
     return spool != null ? spool : ring;
   }
 
@@ -35,7 +35,7 @@ record Remains(
   }
 
   /** The spool goes first, since a ring can show by itself that no spool is needed. */
-  void delete() throws IOException {
+  public void delete() throws IOException {
     if (spool != null) {
       spool.delete();
     }

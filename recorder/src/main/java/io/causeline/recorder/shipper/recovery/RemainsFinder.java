@@ -1,7 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Label;
@@ -18,8 +18,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the files of dead nodes, and brings each node's ring and spool together. */
-final class RemainsFinder {
-  interface Taker {
+public final class RemainsFinder {
+  public interface Taker {
     /** Whether the node may belong to this finder's monitors. */
     boolean serves(Identity node);
 
@@ -50,14 +50,14 @@ final class RemainsFinder {
   /** Spools whose senders this finder has seen alive, and so since this machine booted. */
   private final Set<Path> seenAlive = new HashSet<>();
 
-  RemainsFinder(RecorderConfig config, RingFolders rings, Taker taker) {
+  public RemainsFinder(RecorderConfig config, RingFolders rings, Taker taker) {
     this.config = config;
     this.taker = taker;
     readsRings = !rings.equals(RingFolders.NONE);
     this.rings = config.spoolFolder() == null ? rings : rings.and(config.spoolFolder());
   }
 
-  void search() throws IOException {
+  public void search() throws IOException {
     withRing.clear();
     if (readsRings) {
       offerEach(rings.files(), this::startingFromRing);

@@ -1,12 +1,10 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.SpoolFile;
 import io.causeline.recorder.RecorderConfig;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
-import io.causeline.recorder.Log;
-import io.causeline.recorder.ring.SegmentFile;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.shipper.spool.Place;
+import io.causeline.recorder.shipper.spool.SegmentFile;
+import io.causeline.recorder.shipper.spool.SpoolFile;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -65,7 +63,7 @@ public record RingFolders(List<Path> folders, @Nullable UserPrincipal owner, @Nu
   }
 
   /** The plain files with such names, by their real paths. A folder out of reach has none. */
-  static List<Path> list(Path folder, String names) throws IOException {
+  public static List<Path> list(Path folder, String names) throws IOException {
     List<Path> found = new ArrayList<>();
     if (Files.isDirectory(folder) && Files.isReadable(folder)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder.toRealPath(), names)) {
@@ -85,7 +83,7 @@ public record RingFolders(List<Path> folders, @Nullable UserPrincipal owner, @Nu
    * Whether a note in shared memory counts, which a spool folder had no room for. A finder that
    * serves all users takes it from its own, and from whoever could have put it in that folder.
    */
-  boolean trusts(Path note, Path spoolFolder) {
+  public boolean trusts(Path note, Path spoolFolder) {
     if (owner != null) {
       return isOwners(note);
     }

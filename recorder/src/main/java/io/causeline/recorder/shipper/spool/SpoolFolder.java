@@ -1,6 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
-import io.causeline.recorder.Log;
+import io.causeline.recorder.base.Log;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import java.io.IOException;

@@ -2,7 +2,6 @@ package io.causeline.recorder.shipper.spool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.nio.file.Path;

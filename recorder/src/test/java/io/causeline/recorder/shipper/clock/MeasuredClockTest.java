@@ -1,11 +1,10 @@
 package io.causeline.recorder.shipper.clock;
 
 import io.causeline.recorder.RecorderConfig;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.shipper.link.Pings;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;

@@ -1,15 +1,12 @@
 package io.causeline.recorder.shipper.link;
 
-import io.causeline.recorder.HostAndPort;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
-
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Await;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.MockMonitor;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.HostAndPort;
 import io.causeline.recorder.ring.Yielding;
 import io.causeline.recorder.shipper.Sender;
 import io.causeline.wire.protocol.Credentials;

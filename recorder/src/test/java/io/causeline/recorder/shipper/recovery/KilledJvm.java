@@ -1,21 +1,18 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.SavedSegment;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.MockMonitor;
 import io.causeline.recorder.RecordWriter;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Segment;
-import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.ring.Yielding;
-import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
+import io.causeline.recorder.shipper.encode.Encoder;
+import io.causeline.recorder.shipper.spool.SavedSegment;
+import io.causeline.recorder.shipper.spool.SegmentFile;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.recorder.shipper.spool.SpoolFile;
 import io.causeline.recorder.shipper.spool.SpoolFolder;
@@ -32,27 +29,27 @@ import java.util.Random;
 import java.util.UUID;
 
 /** The two files of a JVM that was cut off from the monitors, and then killed with its sender. */
-final class KilledJvm {
+public final class KilledJvm {
   static final int RING_RECORDS = 1 << 9;
-  static final int STEPS_IN_A_BATCH = 100;
+  public static final int STEPS_IN_A_BATCH = 100;
 
   private static final CapturePlan PLAN =
       new CapturePlan(1, List.of("id"), List.of("card"), List.of(), List.of(), List.of());
 
-  final Identity node;
-  final Path memory;
-  final Path disk;
-  final Path ring;
-  final Path spool;
-  final Spool batches = new Spool(1 << 20);
+  public final Identity node;
+  public final Path memory;
+  public final Path disk;
+  public final Path ring;
+  public final Path spool;
+  public final Spool batches = new Spool(1 << 20);
 
   /** The actors of all its steps. Those of one batch more than it has made are only in slots. */
-  final List<String> stepped = new ArrayList<>();
+  public final List<String> stepped = new ArrayList<>();
 
   private long nanos = System.nanoTime() - 60_000_000_000L;
-  final MeasuredClock clock = new MeasuredClock(() -> nanos, 0);
+  public final MeasuredClock clock = new MeasuredClock(() -> nanos, 0);
 
-  KilledJvm(MockMonitor.Cluster cluster, Path home, KeyedHash key, int batchCount)
+  public KilledJvm(MockMonitor.Cluster cluster, Path home, KeyedHash key, int batchCount)
       throws IOException {
     int id = cluster.lastNode.incrementAndGet();
     node = new Identity("dock-" + id, id, cluster.id, id, key.keyPrint());
@@ -74,7 +71,7 @@ final class KilledJvm {
   }
 
   /** The steps that are in its batches. */
-  List<String> batched() {
+  public List<String> batched() {
     return stepped.subList(0, stepped.size() - STEPS_IN_A_BATCH);
   }
 

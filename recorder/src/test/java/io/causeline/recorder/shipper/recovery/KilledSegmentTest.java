@@ -1,29 +1,27 @@
 package io.causeline.recorder.shipper.recovery;
 
-import io.causeline.recorder.shipper.spool.SavedSegment;
-import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.HeldRecord;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.HeldRecord;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.doubles.Transcript;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Losses;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
-import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.ring.Yielding;
-import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
+import io.causeline.recorder.shipper.encode.Encoder;
 import io.causeline.recorder.shipper.spool.SavedNode;
+import io.causeline.recorder.shipper.spool.SavedSegment;
+import io.causeline.recorder.shipper.spool.SegmentFile;
 import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;

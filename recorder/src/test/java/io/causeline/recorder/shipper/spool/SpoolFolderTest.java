@@ -1,12 +1,9 @@
 package io.causeline.recorder.shipper.spool;
 
 import io.causeline.recorder.RecorderConfig;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.causeline.recorder.ring.Identity;
-import io.causeline.recorder.shipper.Encoder;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
+import io.causeline.recorder.shipper.encode.Encoder;
 import io.causeline.recorder.shipper.recovery.LeftSpool;
 import io.causeline.wire.batch.BatchWriter;
 import java.io.IOException;

@@ -1,15 +1,16 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.Slots;
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
+import io.causeline.recorder.AppliedPlan;
+import io.causeline.recorder.Reading;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.Recording;
 import io.causeline.recorder.Registration;
-import io.causeline.recorder.fields.AppliedPlan;
-import io.causeline.recorder.fields.Reading;
-import io.causeline.recorder.fields.RoleReader;
+import io.causeline.recorder.RoleReader;
+import io.causeline.recorder.Slots;
+import io.causeline.recorder.base.Memory;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
