@@ -1,5 +1,6 @@
 package io.causeline.simulator;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.shipper.Sender;
 import java.io.IOException;

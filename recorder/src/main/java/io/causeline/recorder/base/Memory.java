@@ -56,7 +56,7 @@ public abstract class Memory {
     }
 
     @Override
-    void copy(int word, long[] into, int at, int count) {
+    public void copy(int word, long[] into, int at, int count) {
       System.arraycopy(words, word, into, at, count);
     }
 
@@ -95,7 +95,7 @@ public abstract class Memory {
     }
 
     @Override
-    long address(int words) {
+    public long address(int words) {
       return words <= count ? address : 0;
     }
 
@@ -121,7 +121,7 @@ public abstract class Memory {
     }
 
     @Override
-    void copy(int word, long[] into, int at, int length) {
+    public void copy(int word, long[] into, int at, int length) {
       longs.get(word, into, at, length);
     }
 
@@ -173,7 +173,7 @@ public abstract class Memory {
     }
 
     @Override
-    void copy(int word, long[] into, int at, int count) {
+    public void copy(int word, long[] into, int at, int count) {
       longs.get(word, into, at, count);
     }
 

@@ -1,11 +1,6 @@
 /**
- * Works out what the rules need of each event, and reads it from the message.
- *
- * <p>An {@code AppliedPlan} is one version of the monitors' plan. It has a {@code RoleReader} for
- * each role of actor, and that has a {@code Reading} for each kind of event and class of message. A
- * reading's {@code FieldPath}s fetch the values, and {@code Contents} takes them out of options and
- * other wrappers. Each is made on the application's thread that first needs it, and then cached. A
- * new plan starts with empty caches.
+ * Finds the classes and fields that rules name, and reads those from messages. A {@code FieldPath}
+ * fetches a value, and {@code Contents} takes it out of options and other wrappers.
  *
  * <p>Only the fields that a rule names are read. A value that cannot be read is recorded as
  * unreadable, and never as null or zero, since that could give a false report. {@code LazyVals},

@@ -1,5 +1,8 @@
 package io.causeline.recorder.launch;
 
+import static java.util.function.Predicate.not;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;

@@ -1,5 +1,6 @@
 package io.causeline.recorder.ring;
 
+import static java.util.Objects.requireNonNull;
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Registration;

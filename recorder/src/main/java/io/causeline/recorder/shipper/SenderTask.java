@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.ring.Identity;

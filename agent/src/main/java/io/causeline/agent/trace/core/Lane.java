@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import static java.util.Objects.requireNonNull;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;

@@ -1,5 +1,4 @@
 /**
- * Measures cluster time by pings, and holds back a batch until a later ping has vouched for its
- * times.
+ * Cluster time as the sender has measured it, and how far it can be trusted.
  */
 package io.causeline.recorder.shipper.clock;

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.shipper.spool.Place;

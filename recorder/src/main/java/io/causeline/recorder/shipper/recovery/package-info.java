@@ -1,5 +1,4 @@
 /**
- * Finds the rings and spools of dead JVMs, ships what they hold, and tells the monitors how each
- * ended.
+ * The rings and spools that dead JVMs have left, and how to ship what they hold.
  */
 package io.causeline.recorder.shipper.recovery;

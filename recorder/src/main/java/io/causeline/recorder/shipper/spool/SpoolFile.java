@@ -1,5 +1,8 @@
 package io.causeline.recorder.shipper.spool;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.Sender;

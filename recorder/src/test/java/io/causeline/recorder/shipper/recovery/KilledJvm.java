@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Context;

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;

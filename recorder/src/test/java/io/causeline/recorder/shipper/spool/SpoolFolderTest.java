@@ -1,5 +1,7 @@
 package io.causeline.recorder.shipper.spool;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
