@@ -30,7 +30,18 @@ class ArchitectureTest {
 
   /** The module's own package counts as one of them. */
   @ParameterizedTest
-  @ValueSource(strings = {"wire", "report", "rules", "recorder", "engine", "ledger", "api", "monitor", "cli"})
+  @ValueSource(
+      strings = {
+        "wire",
+        "report",
+        "rules",
+        "recorder",
+        "engine",
+        "ledger",
+        "api",
+        "monitor",
+        "cli"
+      })
   void aModulesPackagesDependOneWay(String module) {
     slices()
         .matching("io.causeline.(**)")

@@ -1,7 +1,5 @@
 package io.causeline.recorder;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.fields.Namesakes;
 import io.causeline.recorder.ring.RecordingOrder;
@@ -115,5 +113,4 @@ public final class Application implements RecordingOrder.Follower {
     OwnThreads.await(firstOutcome, System.nanoTime() + limit.toNanos());
     return recordWriter.registration() != null;
   }
-
 }

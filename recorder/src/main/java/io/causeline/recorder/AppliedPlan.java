@@ -435,5 +435,4 @@ public final class AppliedPlan {
   private static String nameOf(Class<?> type) {
     return TypeNames.simpleName(Supertypes.nameOf(Supertypes.inSource(type)));
   }
-
 }

@@ -121,7 +121,8 @@ public final class HeldRecord {
   /** Gives the record another nature and identity, and goes on holding it. False if too late. */
   public boolean identify(ActorState actor, RoleReader role, long identity) {
     long amendment = isChangeable() ? amend(actor, word, role, identity) : Ring.FULL;
-    return amendment != Ring.FULL && replace(Hold.amendedBy(amendment, position, word & ~Hold.UNIDENTIFIED));
+    return amendment != Ring.FULL
+        && replace(Hold.amendedBy(amendment, position, word & ~Hold.UNIDENTIFIED));
   }
 
   /** Lets the sender take the record as it stands. */
@@ -154,7 +155,8 @@ public final class HeldRecord {
     Activity aside = new Activity();
     aside.clock = actor.clock;
     SharedClock clock = requireNonNull(node).clock();
-    Slots.write(ring(), RecordKind.ASIDE, aside, actor, null, payload, Ring.count(position), 0, clock);
+    Slots.write(
+        ring(), RecordKind.ASIDE, aside, actor, null, payload, Ring.count(position), 0, clock);
     amendedAt = aside.clock;
     return payload.position;
   }

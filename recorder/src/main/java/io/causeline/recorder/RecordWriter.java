@@ -661,7 +661,8 @@ public final class RecordWriter {
       actor.hear(activity.latest, sentAt);
     }
     long seq =
-        Slots.write(node.ring(), kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
+        Slots.write(
+            node.ring(), kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
     holdIfExited();
     if (seq == Ring.FULL) {
       losses.dropped(reading.watched());

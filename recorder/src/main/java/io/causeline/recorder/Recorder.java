@@ -9,7 +9,6 @@ import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.SendFinder;
 import io.causeline.recorder.jit.Stable;
 import io.causeline.recorder.launch.ShipperKeeper;
-import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;

@@ -3,8 +3,6 @@ package io.causeline.recorder;
 import io.causeline.recorder.base.HostAndPort;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.ring.Ring;
-import io.causeline.recorder.shipper.link.MonitorList;
-import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.Deploy;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.Credentials;
@@ -43,7 +41,6 @@ public record RecorderConfig(
     Deploy deploy) {
   /** A spool this small lies on the heap, so that an application's JVM can have one. */
   public static final int SPOOL_BYTES_MIN = 256 << 10;
-
 
   /** Time to give up two monitors that do not answer, and hand the last records to a third. */
   public static final Duration EXIT_WAIT = Duration.ofSeconds(4);

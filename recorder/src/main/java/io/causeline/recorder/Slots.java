@@ -13,9 +13,9 @@ public final class Slots {
   private Slots() {}
 
   /**
-   * Records one event, and returns its seq or {@link Ring#FULL}. The last quarter of the ring is kept
-   * for events that rules name, and for amendments. The activity's clock is brought forward either
-   * way.
+   * Records one event, and returns its seq or {@link Ring#FULL}. The last quarter of the ring is
+   * kept for events that rules name, and for amendments. The activity's clock is brought forward
+   * either way.
    *
    * @param reading null for an amendment
    */
@@ -63,7 +63,13 @@ public final class Slots {
   /** As {@link Ring#fill}. */
   @ForceInline
   static long fill(
-      Ring ring, long position, ActorState actor, long step, long cause, long before, Payload payload) {
+      Ring ring,
+      long position,
+      ActorState actor,
+      long step,
+      long cause,
+      long before,
+      Payload payload) {
     long first = actor.firstSeq(ring.generation, ring.seqOf(position));
     return ring.fill(position, first, step, cause, before, payload);
   }

@@ -4,9 +4,9 @@
  *
  * <p>A record goes this way. {@code Recorder} keeps what a thread is doing in its {@code Context},
  * and what an actor has done in its {@code ActorState}. {@code RecordWriter} reads what the rules
- * need of an event from its {@code fields}, and writes that to the {@code ring}. The package
- * {@code shipper} drains the ring into batches, and sends them. {@code EventWriter} is a quicker
- * way to the same bytes, for a usual step and its sends.
+ * need of an event from its {@code fields}, and writes that to the {@code ring}. The package {@code
+ * shipper} drains the ring into batches, and sends them. {@code EventWriter} is a quicker way to
+ * the same bytes, for a usual step and its sends.
  *
  * <p>An {@code AppliedPlan} is one version of the monitors' plan. It has a {@code RoleReader} for
  * each role of actor, and that has a {@code Reading} for each kind of event and class of message.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.doubles.MemoryNode;
-import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;

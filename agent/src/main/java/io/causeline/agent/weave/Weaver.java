@@ -4,7 +4,6 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
 import io.causeline.recorder.base.OwnThreads;
-import io.causeline.recorder.shipper.Sender;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;

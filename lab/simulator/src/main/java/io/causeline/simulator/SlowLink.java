@@ -1,8 +1,8 @@
 package io.causeline.simulator;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.causeline.recorder.base.OwnThreads;
-import io.causeline.recorder.shipper.Sender;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,7 +1,7 @@
 package io.causeline.recorder.doubles;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.causeline.recorder.Application;
+
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.ring.Identity;

@@ -2,7 +2,6 @@ package io.causeline.recorder.fields;
 
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.fields.Namesakes.Fit;
-import io.causeline.recorder.shipper.Sender;
 import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
 import java.lang.ref.WeakReference;

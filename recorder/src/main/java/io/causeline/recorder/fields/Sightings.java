@@ -1,6 +1,5 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Application;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.wire.EventKind;

@@ -1,8 +1,9 @@
 package io.causeline.recorder.launch;
 
-import static java.util.function.Predicate.not;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.function.Predicate.not;
+
 import io.causeline.recorder.Application;
 import io.causeline.recorder.RecordWriter;
 import io.causeline.recorder.Recorder;
@@ -21,7 +22,6 @@ import io.causeline.recorder.shipper.Sender;
 import io.causeline.recorder.shipper.Shipper;
 import io.causeline.recorder.shipper.recovery.RingFolders;
 import io.causeline.recorder.shipper.spool.SegmentFile;
-import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.ForkedSend;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -210,7 +210,8 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
               config.deploy())
           .write(started.getOutputStream());
       LoadedClasses loaded = recordWriter.loadedClasses;
-      OwnThreads.daemon(() -> sightings.feed(started, closed, this::eachSecond), "causeline-catalog")
+      OwnThreads.daemon(
+              () -> sightings.feed(started, closed, this::eachSecond), "causeline-catalog")
           .start();
       classes.list();
       for (String line; (line = output.readLine()) != null; ) {

@@ -1,19 +1,8 @@
 package io.causeline.recorder.ring;
 
-import static java.util.Objects.requireNonNull;
-import io.causeline.recorder.Activity;
-import io.causeline.recorder.ActorState;
-import io.causeline.recorder.Registration;
-import io.causeline.recorder.RoleReader;
-import io.causeline.recorder.Slots;
-import io.causeline.recorder.jit.DontInline;
-import io.causeline.wire.RecordKind;
-import io.causeline.wire.Stamp;
-import org.jspecify.annotations.Nullable;
-
 /**
- * The word of a record that has its slot and its true time, but is not decided yet: a step whose message may be
- * stashed, or a record of an actor whose set-up has yet to show its kind.
+ * The word of a record that has its slot and its true time, but is not decided yet: a step whose
+ * message may be stashed, or a record of an actor whose set-up has yet to show its kind.
  *
  * <p>Nearly always the application decides within microseconds, by changing the record's flags in
  * the ring. The sender waits a moment for that. It then clears {@link #OPEN}, and ships the record

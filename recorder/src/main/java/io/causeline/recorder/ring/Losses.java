@@ -1,8 +1,8 @@
 package io.causeline.recorder.ring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.causeline.recorder.base.Memory;
-import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;

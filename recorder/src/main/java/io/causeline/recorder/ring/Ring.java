@@ -1,17 +1,12 @@
 package io.causeline.recorder.ring;
 
-import io.causeline.recorder.Activity;
-import io.causeline.recorder.ActorState;
-import io.causeline.recorder.Reading;
 import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.base.Memory;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.jit.Stable;
 import io.causeline.wire.LossCause;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's records on their way from application threads to the sender's {@link RingReader}. A
@@ -150,8 +145,7 @@ public final class Ring {
 
   /** Fills a claimed slot but for its tick and header, and returns the header's part of that. */
   @ForceInline
-  public long fill(
-      long position, long first, long step, long cause, long before, Payload payload) {
+  public long fill(long position, long first, long step, long cause, long before, Payload payload) {
     long previous = Stamp.isRecord(before) ? Stamp.seq(before) + 2 : before + 1;
     long lap = lapOf(count(position), capacity);
     long header = lap | (payload.defines ? DEFINES : 0);

@@ -1,7 +1,7 @@
 package io.causeline.recorder.shipper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.causeline.recorder.Application;
+
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.base.Log;

@@ -6,7 +6,6 @@ import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.base.OwnThreads;
-import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Segment;
@@ -248,5 +247,4 @@ public final class Sender implements AutoCloseable {
     }
     return due;
   }
-
 }

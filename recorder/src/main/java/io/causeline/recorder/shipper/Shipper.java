@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.recorder.Application;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.base.OwnThreads;

@@ -9,7 +9,6 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.shipper.link.Dialer;
 import io.causeline.recorder.shipper.recovery.RingFolders;
-import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.recorder.shipper.spool.UnheardNote;
 import io.causeline.wire.Deploy;
 

@@ -1,15 +1,16 @@
 package io.causeline.recorder.ring;
 
-import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.causeline.wire.RecordKind.WITHDRAWN;
-import static io.causeline.wire.RecordKind.TENTATIVE;
-import static io.causeline.wire.RecordKind.STRAND;
-import static io.causeline.wire.RecordKind.STEP;
-import static io.causeline.wire.RecordKind.START;
-import static io.causeline.wire.RecordKind.SEND;
-import static io.causeline.wire.RecordKind.CONFIRMED;
 import static io.causeline.wire.RecordKind.ASIDE;
+import static io.causeline.wire.RecordKind.CONFIRMED;
+import static io.causeline.wire.RecordKind.SEND;
+import static io.causeline.wire.RecordKind.START;
+import static io.causeline.wire.RecordKind.STEP;
+import static io.causeline.wire.RecordKind.STRAND;
+import static io.causeline.wire.RecordKind.TENTATIVE;
+import static io.causeline.wire.RecordKind.WITHDRAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;

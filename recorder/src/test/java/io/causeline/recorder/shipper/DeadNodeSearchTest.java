@@ -1,7 +1,8 @@
 package io.causeline.recorder.shipper;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.recorder.MockMonitor;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.KeyedHash;

@@ -1,6 +1,7 @@
 package io.causeline.recorder.shipper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.link.Pings;

@@ -26,7 +26,6 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.HeldRecord;
 import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.jit.DontInline;
-import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace.core;
 
 import static java.util.Objects.requireNonNull;
+
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
@@ -26,7 +27,6 @@ import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
-import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.Stamp;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
 import io.causeline.recorder.base.OwnThreads;
-import io.causeline.recorder.shipper.Sender;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Tells whether a second has passed, without reading the clock as each callback begins. */

@@ -152,7 +152,8 @@ public final class MeasuredClock {
   }
 
   /** Null unless the last sample came after a long time, and showed neither a jump nor a slew. */
-  @Nullable public UnmeasuredSpan unmeasured() {
+  @Nullable
+  public UnmeasuredSpan unmeasured() {
     return unmeasured;
   }
 

@@ -1,7 +1,5 @@
 package io.causeline.recorder.shipper.link;
 
-import io.causeline.recorder.base.HostAndPort;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;

@@ -115,7 +115,8 @@ public final class DeadNode implements Uplink.Source {
     return outcome == null;
   }
 
-  @Nullable public Outcome outcome() {
+  @Nullable
+  public Outcome outcome() {
     return outcome;
   }
 

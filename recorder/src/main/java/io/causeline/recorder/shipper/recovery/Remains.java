@@ -25,7 +25,8 @@ public record Remains(
   }
 
   /** The one that is likelier to outlast a container; null if it has none. */
-  @Nullable public LeftFile lastingFile() {
+  @Nullable
+  public LeftFile lastingFile() {
     return spool != null ? spool : ring;
   }
 

@@ -1,6 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.shipper.spool.Place;
@@ -38,7 +39,8 @@ public record RingFolders(List<Path> folders, @Nullable UserPrincipal owner, @Nu
     } catch (IOException e) {
       Log.warn("cannot keep the shared memory in " + spool + ": " + e);
     }
-    return SegmentFile.create(SegmentFile.defaultFolder(), config.ringRecords(), own -> beside(own).makeRoom(spool));
+    return SegmentFile.create(
+        SegmentFile.defaultFolder(), config.ringRecords(), own -> beside(own).makeRoom(spool));
   }
 
   /** For an agent whose own file this is. */

@@ -1,4 +1,2 @@
-/**
- * The rings and spools that dead JVMs have left, and how to ship what they hold.
- */
+/** The rings and spools that dead JVMs have left, and how to ship what they hold. */
 package io.causeline.recorder.shipper.recovery;

@@ -1,8 +1,8 @@
 package io.causeline.recorder.shipper.spool;
 
-import io.causeline.recorder.ring.Identity;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.causeline.recorder.ring.Identity;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.io.IOException;

@@ -4,7 +4,6 @@ import io.causeline.recorder.fields.Definition;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.recorder.ring.Segment;
-import io.causeline.recorder.shipper.recovery.UncheckedSpool;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;

@@ -5,11 +5,9 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.base.Memory;
 import io.causeline.recorder.ring.Segment;
-import io.causeline.recorder.shipper.recovery.RingFolders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -22,7 +22,6 @@ public final class Spool implements Batches {
 
   private static final int UNMEASURED_SPANS_MAX = 4;
 
-
   /** The batches from one number up to another were made by a clock that was off by this much. */
   private record Jump(long from, long until, int micros) {}
 
@@ -47,7 +46,9 @@ public final class Spool implements Batches {
 
   public Spool(int capacity) {
     bytes =
-        capacity <= RecorderConfig.SPOOL_BYTES_MIN ? ByteBuffer.allocate(capacity) : ByteBuffer.allocateDirect(capacity);
+        capacity <= RecorderConfig.SPOOL_BYTES_MIN
+            ? ByteBuffer.allocate(capacity)
+            : ByteBuffer.allocateDirect(capacity);
   }
 
   public int capacity() {

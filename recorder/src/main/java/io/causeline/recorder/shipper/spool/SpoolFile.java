@@ -1,11 +1,11 @@
 package io.causeline.recorder.shipper.spool;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.causeline.recorder.base.OwnThreads;
 import io.causeline.recorder.ring.Identity;
-import io.causeline.recorder.shipper.Sender;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
 import io.causeline.recorder.shipper.recovery.LeftSpool;
 import io.causeline.wire.ByteWriter;

@@ -1,6 +1,7 @@
 package io.causeline.recorder.shipper.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.recorder.ring.Ring;

@@ -1,7 +1,8 @@
 package io.causeline.recorder.shipper.link;
 
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Await;
 import io.causeline.recorder.Context;

@@ -1,7 +1,8 @@
 package io.causeline.recorder.shipper.recovery;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;
 import io.causeline.recorder.Context;

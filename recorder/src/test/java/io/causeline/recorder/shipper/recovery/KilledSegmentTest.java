@@ -1,6 +1,7 @@
 package io.causeline.recorder.shipper.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Application;
@@ -12,7 +13,6 @@ import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.doubles.Transcript;
-import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.Losses;
 import io.causeline.recorder.ring.Ring;
@@ -47,7 +47,9 @@ class KilledSegmentTest {
 
   private long nanos = 1_000_000_000_000L;
   private final Segment segment =
-      new SavedSegment(Segment.onHeap(RECORDS), new SavedNode(ByteBuffer.allocate(SavedNode.bytes(RECORDS)), RECORDS));
+      new SavedSegment(
+          Segment.onHeap(RECORDS),
+          new SavedNode(ByteBuffer.allocate(SavedNode.bytes(RECORDS)), RECORDS));
   private final RecordWriter recordWriter = new RecordWriter();
   private final Application application = new Application(recordWriter, segment, () -> nanos);
   private final Encoder encoder =
@@ -141,7 +143,8 @@ class KilledSegmentTest {
   void aStepWhoseHandlerStillRanStaysTentative() {
     pass(100);
     context.current().actor = new ActorState("Dock", "1", null, () -> "");
-    recordWriter.record(context, context.current(), RecordKind.STEP, "tick", 0, 0, new HeldRecord());
+    recordWriter.record(
+        context, context.current(), RecordKind.STEP, "tick", 0, 0, new HeldRecord());
     assertThat(shipped(0).entries()).map(it -> it.kind()).containsExactly(RecordKind.TENTATIVE);
   }
 
