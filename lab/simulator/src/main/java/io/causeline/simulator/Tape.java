@@ -33,7 +33,7 @@ public record Tape(
    * A node's first batches are unlike later ones. The tape leaves them out, so that it can follow
    * on from those that a played node sends while it waits for the others.
    */
-  static final long START_MICROS = VirtualRun.START_MICROS + 2 * Slices.MICROS;
+  public static final long START_MICROS = VirtualRun.START_MICROS + 2 * Slices.MICROS;
 
   private static final String LABEL = "label";
   private static final String RULES = "tape.rules";
