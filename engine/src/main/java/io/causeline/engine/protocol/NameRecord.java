@@ -1,5 +1,6 @@
 package io.causeline.engine.protocol;
 
+import java.util.function.IntToLongFunction;
 import io.causeline.engine.plan.Answer;
 import io.causeline.wire.Glob;
 import io.causeline.wire.Keys;
@@ -31,8 +32,14 @@ public final class NameRecord {
 
   /** Gives the keys of a record of either side. */
   public static void keys(boolean freed, Vertex record, LongConsumer keys) {
+    keys(freed, at -> record.values()[PATH_BUCKET + at] instanceof Long it ? it : 0, keys);
+  }
+
+  /** The same from its first fields, each as a whole number or else 0. */
+  public static void keys(boolean freed, IntToLongFunction fields, LongConsumer keys) {
     for (int field = 0; field < BUCKETS; field++) {
-      if (record.values()[PATH_BUCKET + field] instanceof Long bucket && bucket != 0) {
+      long bucket = fields.applyAsLong(field);
+      if (bucket != 0) {
         keys.accept(Keys.combine(freed ? FREED : FOUND, bucket * BUCKETS + field));
       }
     }

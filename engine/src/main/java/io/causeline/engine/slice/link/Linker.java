@@ -410,7 +410,9 @@ public final class Linker {
 
   private void indexName(Records records, int position, RecordType type) {
     NameRecord.keys(
-        type.freesName(), records.vertex(position, values), key -> index.addFar(key, position));
+        type.freesName(),
+        field -> field < type.fields().size() ? records.wholeField(position, field) : 0,
+        key -> index.addFar(key, position));
   }
 
   private void indexStep(Records records, int position, int steps, long news) {

@@ -256,6 +256,11 @@ public final class Records {
     return valuesOf(position).code(fieldsPlace(position) + field);
   }
 
+  /** 0 unless it is a whole number. */
+  long wholeField(int position, int field) {
+    return valuesOf(position).whole(fieldsPlace(position) + field, 0);
+  }
+
   public boolean fieldIsOrHas(int position, int field, long code) {
     return valuesOf(position).isOrHas(fieldsPlace(position) + field, code);
   }
