@@ -54,6 +54,31 @@ public final class Keys {
     return mix(hash);
   }
 
+  /**
+   * As {@link #codeOfAscii} for four texts of one length, whose starts are replaced by their codes.
+   * Each letter waits for the one before, so four texts take little longer than one.
+   */
+  public static void codesOfAscii(byte[] bytes, long[] texts, int length) {
+    int first = (int) texts[0];
+    int second = (int) texts[1];
+    int third = (int) texts[2];
+    int fourth = (int) texts[3];
+    long ofFirst = 1;
+    long ofSecond = 1;
+    long ofThird = 1;
+    long ofFourth = 1;
+    for (int i = 0; i < length; i++) {
+      ofFirst = withLetter(ofFirst, bytes[first + i], i);
+      ofSecond = withLetter(ofSecond, bytes[second + i], i);
+      ofThird = withLetter(ofThird, bytes[third + i], i);
+      ofFourth = withLetter(ofFourth, bytes[fourth + i], i);
+    }
+    texts[0] = mix(ofFirst);
+    texts[1] = mix(ofSecond);
+    texts[2] = mix(ofThird);
+    texts[3] = mix(ofFourth);
+  }
+
   private static long withLetter(long hash, int letter, int place) {
     return (Long.rotateLeft(hash, 23) ^ letter) * 0x9E3779B97F4A7C15L + place;
   }

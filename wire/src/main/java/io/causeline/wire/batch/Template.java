@@ -10,6 +10,7 @@ import java.util.Arrays;
 /** A text with holes for hexadecimal digits, as {@link ValueWriter} makes it. */
 final class Template {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final int CODED_TOGETHER = 4;
 
   /** As {@link Values} writes a text, and then a spare word. */
   private final byte[] bytes;
@@ -24,6 +25,12 @@ final class Template {
 
   /** Whether it is ASCII, and no number whatever its digits are. */
   private final boolean isPlain;
+
+  /** Where the texts begin that have no code yet. */
+  private final int[] uncoded = new int[CODED_TOGETHER];
+
+  private final long[] codes = new long[CODED_TOGETHER];
+  private int uncodedCount;
 
   /** Takes a text that ends where the reader is. */
   Template(ByteReader in, int from, int letters) {
@@ -55,7 +62,10 @@ final class Template {
     isPlain = isAscii && isText;
   }
 
-  /** Reads digits, and appends the text that has them with its {@link Keys#code}. */
+  /**
+   * Reads digits, and appends the text that has them. Its {@link Keys#code} follows it once {@link
+   * #finish} has been called.
+   */
   void fill(ByteReader in, ByteWriter out) {
     int digit = 2 * in.position();
     in.skip((holes + 1) / 2);
@@ -71,11 +81,31 @@ final class Template {
       ByteReader.WORDS.set(text, start + runs[run], (spell(digits) & mask) | (around & ~mask));
       digit += runs[run + 1];
     }
-    long code =
-        isPlain
-            ? Keys.codeOfAscii(text, start + firstLetter, length - firstLetter)
-            : Values.readCode(new ByteReader(text).reset(text, start));
-    ByteReader.WORDS.set(text, start + length, Long.reverseBytes(code));
+    if (!isPlain) {
+      setCode(text, start, Values.readCode(new ByteReader(text).reset(text, start)));
+      return;
+    }
+    uncoded[uncodedCount++] = start;
+    if (uncodedCount == CODED_TOGETHER) {
+      finish(text);
+    }
+  }
+
+  void finish(byte[] texts) {
+    if (uncodedCount > 0) {
+      for (int at = 0; at < CODED_TOGETHER; at++) {
+        codes[at] = uncoded[at < uncodedCount ? at : 0] + (long) firstLetter;
+      }
+      Keys.codesOfAscii(texts, codes, length - firstLetter);
+    }
+    while (uncodedCount > 0) {
+      uncodedCount--;
+      setCode(texts, uncoded[uncodedCount], codes[uncodedCount]);
+    }
+  }
+
+  private void setCode(byte[] texts, int start, long code) {
+    ByteReader.WORDS.set(texts, start + length, Long.reverseBytes(code));
   }
 
   /** Turns the eight lowest digits into their letters, all at once. */

@@ -57,6 +57,7 @@ final class ValueReader {
     for (int at = 0; at < columns.templates.count; at++) {
       others[at] = spell(in, others[at]);
     }
+    templates.forEach(template -> template.finish(spelt.bytes()));
     return others;
   }
 
