@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -7,6 +8,8 @@ import java.util.Arrays;
  * Gathers the keys under which a slice's records are to be found, in arrays that are used again.
  */
 public final class IndexKeys {
+  private static final int NOTED_BITS = 11;
+
   private long[] keys = new long[64];
   private int[] positions = new int[64];
   private int count;
@@ -16,9 +19,13 @@ public final class IndexKeys {
 
   private int farCount;
 
+  /** Some of the far keys, by a few bits of their hashes. */
+  private final long[] noted = new long[1 << NOTED_BITS];
+
   void clear() {
     count = 0;
     farCount = 0;
+    Arrays.fill(noted, 0);
   }
 
   void add(long key, int position) {
@@ -29,12 +36,22 @@ public final class IndexKeys {
 
   void addFar(long key, int position) {
     add(key, position);
-    noteFar(key);
+    far[farCount++] = key;
   }
 
-  /** For a key that has been added. */
-  void noteFar(long key) {
-    far[farCount++] = key;
+  /**
+   * Makes a far key of one that has been added, and is another piece's record. Many are named again
+   * and again, and the recent ones share their keys, so most repeats are left out here.
+   */
+  void noteFollowed(PieceTable table, long record) {
+    long key =
+        table.seemsRecentAmongMany(record, Unstored.FOLLOWED_RUN_RECORDS)
+            ? Unstored.keyOfFollowers(record)
+            : record;
+    int slot = (int) (HashCommon.mix(key) >>> (Long.SIZE - NOTED_BITS));
+    far[farCount] = key;
+    farCount += noted[slot] == key ? 0 : 1;
+    noted[slot] = key;
   }
 
   private void makeRoom(int more) {

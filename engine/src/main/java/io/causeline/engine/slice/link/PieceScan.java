@@ -157,11 +157,13 @@ final class PieceScan {
     index.addCauses(records, selected);
     selected.select(flags, FAR_CAUSE, start, count);
     for (int at = 0; at < selected.count; at++) {
-      index.noteFar(records.cause(selected.at[at]));
+      index.noteFollowed(records.table, records.cause(selected.at[at]));
     }
     selected.select(flags, FAR_PREVIOUS, start, count);
     for (int at = 0; at < selected.count; at++) {
-      index.addFar(records.previous(selected.at[at]), selected.at[at]);
+      long previous = records.previous(selected.at[at]);
+      index.add(previous, selected.at[at]);
+      index.noteFollowed(records.table, previous);
     }
   }
 

@@ -84,6 +84,13 @@ public final class PieceTable {
             <= (starts[piece + 1] - starts[piece] + FEW_RECORDS) * (long) slices;
   }
 
+  /** Whether it {@link #seemsWithin} the usual reach, and its node has so many records here. */
+  boolean seemsRecentAmongMany(long id, int many) {
+    int piece = byNode[slotOf(Stamp.node(id))] - 1;
+    int count = piece < 0 ? 0 : starts[piece + 1] - starts[piece];
+    return count >= many && firstIds[piece] - id <= (long) count * OpenWitnesses.USUAL_REACH;
+  }
+
   long id(int position) {
     return id(pieceOf(position), position);
   }

@@ -31,6 +31,9 @@ public record Unstored(Stored.Head head, long[] runs, byte[] directory, SliceKey
   /** Records are listed in runs of this many, by which a record's own slice is found. */
   private static final int RUN_RECORDS = 64;
 
+  /** So many records share a {@link #keyOfFollowers}. */
+  static final int FOLLOWED_RUN_RECORDS = 256;
+
   static Unstored of(Sealed sealed, IntList lacking, PieceTable table, IndexKeys index) {
     Extent extent = sealed.extent();
     var head =
@@ -77,6 +80,15 @@ public record Unstored(Stored.Head head, long[] runs, byte[] directory, SliceKey
   /** A key of the slice that holds a record. A record's id is positive, so it is no such key. */
   public static long keyOfHolder(long record) {
     return ~(record & -RUN_RECORDS);
+  }
+
+  /**
+   * A key of the slices that may follow a busy node's record within about a second. With slow hops
+   * that is nearly every message, and a key for each would be most of an archive's work. A later
+   * follower's slice has the record's own id for a key, as have all that release 0.7.0 stored.
+   */
+  public static long keyOfFollowers(long record) {
+    return ~(record & -FOLLOWED_RUN_RECORDS) - 1;
   }
 
   public long records() {

@@ -125,7 +125,8 @@ final class ArchiveAnswerer {
               last,
               new long[] {subject, askedThrough},
               subject,
-              Unstored.keyOfHolder(subject));
+              Unstored.keyOfHolder(subject),
+              Unstored.keyOfFollowers(subject));
         }
         default -> throw new WireException("an archive cannot answer " + question.kind());
       }
