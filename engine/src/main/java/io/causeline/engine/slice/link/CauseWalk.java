@@ -1,6 +1,5 @@
 package io.causeline.engine.slice.link;
 
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.wire.Role;
@@ -74,8 +73,9 @@ final class CauseWalk {
         long hop = hops.hop((int) walks[at]);
         int stops = (Hops.unlikeKey(hop, mark) | atFirst) - 1;
         ends[ended] = (int) walks[at];
-        ended += (Hops.causeAt(hop) & ~stops | parents & stops) >>> 31;
-        walks[at] = (long) mark << Integer.SIZE | Integer.toUnsignedLong(Hops.causeAt(hop) | stops);
+        int back = Hops.wayBack(hop);
+        ended += (back & ~stops | parents & stops) >>> 31;
+        walks[at] = (long) mark << Integer.SIZE | Integer.toUnsignedLong(back | stops);
       }
       for (int at = 0; at < walking; at++) {
         long walk = walks[at];
@@ -132,21 +132,18 @@ final class CauseWalk {
     // What a wait reads causes that read, but nothing after it.
     long hop = hops.hop(from) & ~(fromIsTheEvent ? Hops.WAIT : 0);
     for (int left = CAUSES_MAX; left > 0 && (hop & Hops.HAS_CAUSE) != 0; left--) {
-      boolean staysInStep =
-          (hop & Hops.ONE_CAUSE) == 0
-              && !(fromIsTheEvent && child == from)
-              && readsOldResult(records, child, hop);
+      boolean staysInStep = Hops.readsOldResult(hop) && !(fromIsTheEvent && child == from);
       if (!staysInStep && (hop & (Hops.CAUSE_IN_DOUBT | Hops.WAIT)) != 0) {
         flags &= ~Cell.SHARES_PARENTS_CAUSES;
       }
-      if (staysInStep && hasNoSteps(records.type(child))) {
+      if (staysInStep && Hops.hasNoSteps(hop)) {
         // What a thread or a stream did before comes first, but may be any other work.
         flags &= ~(Cell.SHARES_PARENTS_CAUSES | Cell.LISTS_ALL_SENDERS);
       }
       flags &= (hop & Hops.ONE_CAUSE) == 0 ? ~Cell.NO_OTHER_CAUSES : -1L;
       // Until the parent's kind is known, only a receive is sure to be its effect.
       setCaused(!staysInStep && (hop & Hops.RECEIVES_CAUSE) != 0);
-      int at = staysInStep ? records.table.position(records.previous(child)) : Hops.causeAt(hop);
+      int at = staysInStep ? Hops.wayBack(hop) : Hops.causeAt(hop);
       long next = at == PieceTable.ELSEWHERE ? 0 : hops.hop(at);
       if ((next & Hops.PRESENT) == 0) {
         parent = staysInStep ? records.previous(child) : records.cause(child);
@@ -167,27 +164,6 @@ final class CauseWalk {
       parent = Stamp.NONE;
       flags &= Cell.NO_OTHER_CAUSES;
     }
-  }
-
-  /**
-   * What an actor sends after reading a future's result is also caused by what came before the
-   * read. That is the way to its key's events if the result is old, as that of a service's set-up
-   * is.
-   */
-  private static boolean readsOldResult(Records records, int position, long hop) {
-    if (Hops.causeAt(hop) != PieceTable.ELSEWHERE || (hop & Hops.CAUSE_IN_DOUBT) != 0) {
-      return false;
-    }
-    RecordType type = records.type(position);
-    return type.readsResult()
-        && !CrossingRecord.isRead(type)
-        && !type.isUndecided()
-        && Stamp.isRecord(records.previous(position))
-        && !records.table.seemsWithin(records.cause(position), OpenWitnesses.USUAL_REACH);
-  }
-
-  private static boolean hasNoSteps(RecordType type) {
-    return type.role.nature() == Role.Nature.OPAQUE || type.role.nature() == Role.Nature.THREAD;
   }
 
   /** A {@code through} passes the thread that has read, or a stream along the element's causes. */

@@ -29,6 +29,11 @@ final class Handling {
   /** The bits between are {@link PieceScan}'s own. */
   static final int OUTLIVES = 8;
 
+  /** Such a record {@link Hops#readsOldResult} if its cause is old. */
+  static final int READS_RESULT = 9;
+
+  static final int HAS_NO_STEPS = 10;
+
   /** The rest of the traits are the flags of {@link Hops}. */
   static final long HOP_FLAGS = -1L << Integer.SIZE;
 
@@ -92,6 +97,7 @@ final class Handling {
     steppedKinds = type.mayBeStep() ? countedKinds : new String[0];
     steppedKindCodes = Arrays.stream(steppedKinds).mapToLong(Keys::code).toArray();
     hasStepsWithoutId = steppedKinds.length > 0 && !type.role.idComparable();
+    Role.Nature nature = type.role.nature();
     traits =
         Hops.flagsOf(type)
             | ((namedKind | kindOfAddress) == 0 ? 0 : Hops.NAMED)
@@ -99,8 +105,17 @@ final class Handling {
             | bit(COUNTED_STEP, steppedKinds.length > 0 && !hasStepsWithoutId)
             | bit(RECEIVE, !type.isTentative() && !type.precedesStart())
             | bit(OUTLIVES, type.role.outlivesIncarnations())
+            | bit(READS_RESULT, readsSureResult())
+            | bit(HAS_NO_STEPS, nature == Role.Nature.OPAQUE || nature == Role.Nature.THREAD)
             | bit(EVENT, routes.length > 0)
             | bit(SPECIAL, isSpecial());
+  }
+
+  private boolean readsSureResult() {
+    return type.readsResult()
+        && (Hops.flagsOf(type) & Hops.CAUSE_IN_DOUBT) == 0
+        && !CrossingRecord.isRead(type)
+        && !type.isUndecided();
   }
 
   private boolean isSpecial() {

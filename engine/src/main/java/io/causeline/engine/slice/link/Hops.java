@@ -47,6 +47,12 @@ final class Hops {
 
   private static final int MARK_SHIFT = 44;
 
+  /**
+   * This, less twice its previous record's position, stands in place of an old result's position. It
+   * is one less again if the reader {@link #hasNoSteps}.
+   */
+  private static final int OLD_RESULT = PieceTable.ELSEWHERE - 3;
+
   /** With this bit, the rest of a mark says where the marks of several keys are listed. */
   private static final int SEVERAL_KEYS = 1 << 19;
 
@@ -82,7 +88,27 @@ final class Hops {
 
   /** {@link PieceTable#ELSEWHERE} unless the cause is in this slice. */
   static int causeAt(long hop) {
-    return (int) hop;
+    return Math.max((int) hop, PieceTable.ELSEWHERE);
+  }
+
+  /**
+   * What an actor sends after reading a future's result is also caused by what came before the
+   * read. That is the way to its key's events if the result is old, as that of a service's set-up
+   * is.
+   */
+  static boolean readsOldResult(long hop) {
+    return (int) hop < PieceTable.ELSEWHERE;
+  }
+
+  /** The position of its cause, or if it {@link #readsOldResult}, that of its previous record. */
+  static int wayBack(long hop) {
+    int place = (int) hop;
+    return place < PieceTable.ELSEWHERE ? (OLD_RESULT - place) >> 1 : place;
+  }
+
+  /** For one that {@link #readsOldResult}: whether it is a thread's or a stream's. */
+  static boolean hasNoSteps(long hop) {
+    return (hop & 1) != 0;
   }
 
   static boolean isEvent(long hop) {
@@ -132,6 +158,12 @@ final class Hops {
   void put(int position, long flags, int causeAt, long actor) {
     words[2 * position] = flags | Integer.toUnsignedLong(causeAt);
     words[2 * position + 1] = actor;
+  }
+
+  /** {@code previousAt} may be {@link PieceTable#ELSEWHERE}. */
+  void noteOldResult(int position, int previousAt, boolean hasNoSteps) {
+    int place = OLD_RESULT - 2 * previousAt - (hasNoSteps ? 1 : 0);
+    words[2 * position] = words[2 * position] & -1L << Integer.SIZE | Integer.toUnsignedLong(place);
   }
 
   void putMissing(int from, int to) {

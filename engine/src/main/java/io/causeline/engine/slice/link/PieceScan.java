@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.wire.Stamp;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -51,6 +52,9 @@ final class PieceScan {
   /** A position or -1, by {@link Records#order}. */
   private int[] lastRecordOf = new int[0];
 
+  /** The last one that this slice has read. */
+  private long oldResult;
+
   PieceScan(Handlings handlings, IndexKeys index) {
     this.handlings = handlings;
     this.index = index;
@@ -59,6 +63,7 @@ final class PieceScan {
   void beginSlice(PieceTable table) {
     runs.reset(table);
     messages = 0;
+    oldResult = Stamp.NONE;
   }
 
   /**
@@ -157,13 +162,29 @@ final class PieceScan {
     index.addCauses(records, selected);
     selected.select(flags, FAR_CAUSE, start, count);
     for (int at = 0; at < selected.count; at++) {
-      index.noteFollowed(records.table, records.cause(selected.at[at]));
+      readFarCause(records, selected.at[at]);
     }
     selected.select(flags, FAR_PREVIOUS, start, count);
     for (int at = 0; at < selected.count; at++) {
       long previous = records.previous(selected.at[at]);
       index.add(previous, selected.at[at]);
       index.noteFollowed(records.table, previous);
+    }
+  }
+
+  private void readFarCause(Records records, int position) {
+    long cause = records.cause(position);
+    // One old result may be read thousands of times in a row.
+    if (cause != oldResult) {
+      index.noteFollowed(records.table, cause);
+    }
+    long previous = records.previous(position);
+    if (has(records, position, Handling.READS_RESULT) != 0
+        && Stamp.isRecord(previous)
+        && (cause == oldResult || !records.table.seemsWithin(cause, OpenWitnesses.USUAL_REACH))) {
+      oldResult = cause;
+      records.hops.noteOldResult(
+          position, runs.position(previous), has(records, position, Handling.HAS_NO_STEPS) != 0);
     }
   }
 
