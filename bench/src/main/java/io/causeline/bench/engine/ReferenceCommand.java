@@ -191,7 +191,8 @@ public final class ReferenceCommand implements Callable<Integer> {
 
   private void play(Tape tape, Engine engine) throws IOException {
     // A folder's tracks begin a moment later, and a node that had joined before would have a gap.
-    long joinedAt = played == null ? VirtualRun.START_MICROS : io.causeline.simulator.Tape.START_MICROS;
+    long joinedAt =
+        played == null ? VirtualRun.START_MICROS : io.causeline.simulator.Tape.START_MICROS;
     List<NodeState> roster = Rig.roster(nodes, joinedAt);
     engine.roster(roster, VirtualRun.START_MICROS);
     List<byte[]> round = new ArrayList<>();

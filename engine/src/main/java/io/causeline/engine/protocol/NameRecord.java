@@ -1,6 +1,5 @@
 package io.causeline.engine.protocol;
 
-import java.util.function.IntToLongFunction;
 import io.causeline.engine.plan.Answer;
 import io.causeline.wire.Glob;
 import io.causeline.wire.Keys;
@@ -8,6 +7,7 @@ import io.causeline.wire.Mark;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;

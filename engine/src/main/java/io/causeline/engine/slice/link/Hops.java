@@ -48,8 +48,8 @@ final class Hops {
   private static final int MARK_SHIFT = 44;
 
   /**
-   * This, less twice its previous record's position, stands in place of an old result's position. It
-   * is one less again if the reader {@link #hasNoSteps}.
+   * This, less twice its previous record's position, stands in place of an old result's position.
+   * It is one less again if the reader {@link #hasNoSteps}.
    */
   private static final int OLD_RESULT = PieceTable.ELSEWHERE - 3;
 

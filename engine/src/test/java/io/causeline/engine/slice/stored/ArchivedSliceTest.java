@@ -17,6 +17,13 @@ import io.causeline.engine.slice.link.Linker;
 import io.causeline.engine.slice.link.PieceTable;
 import io.causeline.engine.slice.link.Records;
 import io.causeline.engine.slice.link.Unstored;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.batch.Actor;
+import io.causeline.wire.batch.BatchWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.List;
@@ -44,6 +51,42 @@ class ArchivedSliceTest {
     }
 
     assertFollowersAreFound(archive, nodes, 4);
+  }
+
+  /** Some causes are recent enough to share a key, and the others have their own. */
+  @Test
+  void whatFollowsABusyNodesRecordIsFoundHoweverLate() throws IOException {
+    var archive = new Archive(files, ROOMY, ROOMY);
+    var writer = new BatchWriter(1);
+    var role = new Role("Hop", List.of("Hop"), "a.Hop", Role.Nature.PLAIN, 0);
+    int slices = 20;
+    int each = 300;
+    for (int slice = 0; slice < slices; slice++) {
+      for (int at = 0; at < each; at++) {
+        long clock = Slices.firstMicro(slice + 1) + at;
+        writer.begin(RecordKind.STEP, clock, new Actor(), role, "hop", 1, false, Stamp.NONE);
+        boolean follows = slice > 0 && at == slice;
+        writer.cause(follows ? Stamp.record(1, 15L * slice) : Stamp.NONE, 0).message(null);
+      }
+      byte[] batch = writer.finish(Slices.lastMicro(slice + 1), 0, 0, false);
+      store(archive, slice + 1, List.of(new RingOfActors.Made(BatchHeader.read(batch), batch)));
+    }
+
+    for (int slice = 1; slice < slices; slice++) {
+      assertThat(followersOf(Stamp.record(1, 15L * slice), archive, slices).records)
+          .map(record -> record.id)
+          .containsExactly(Stamp.record(1, (long) slice * each + slice));
+    }
+  }
+
+  private static Reply followersOf(long record, Archive archive, long last) throws IOException {
+    long[] slices = {1, last};
+    long[] subject = {record, 0};
+    var question =
+        new Question(Question.Kind.FUTURE, Walk.ORDER, slices, subject, 0, Long.MAX_VALUE, 0);
+    Reply reply = new Reply();
+    new ArchiveAnswerer(archive, ROOMY).answer(question, new Holdings(), reply);
+    return reply;
   }
 
   @Test

@@ -19,7 +19,7 @@ public final class RingOfActors {
   private static final Role ROLE = new Role("Hop", List.of("Hop"), "a.Hop", Role.Nature.PLAIN, 0);
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Made(BatchHeader header, byte[] bytes) implements Piece {}
+  record Made(BatchHeader header, byte[] bytes) implements Piece {}
 
   private final List<BatchWriter> writers = new ArrayList<>();
   private final List<Actor> actors = new ArrayList<>();
