@@ -117,7 +117,7 @@ record FutureScenes(ActorSystem system) {
           for (int i = 0; i < 3; i++) {
             parts.add(promised(keeper, got));
           }
-          Futures.sequence(parts, system.dispatcher())
+          Dialect.sequence(parts, system.dispatcher())
               .foreach(causes -> tell(sink, joined(got, causes)), system.dispatcher());
         });
   }

@@ -22,7 +22,6 @@ import org.apache.pekko.actor.typed.javadsl.AbstractMatchingBehavior;
 import org.apache.pekko.actor.typed.javadsl.ActorContext;
 import org.apache.pekko.actor.typed.javadsl.BehaviorBuilder;
 import org.apache.pekko.actor.typed.javadsl.Behaviors;
-import org.apache.pekko.japi.Function;
 import org.apache.pekko.japi.function.Predicate;
 import org.apache.pekko.persistence.AbstractPersistentActor;
 import org.apache.pekko.persistence.typed.PersistenceId;
@@ -76,14 +75,13 @@ final class JavaWays {
   }
 
   /** Its handler has no class of the application's, as a Groovy closure has none. */
-  @SuppressWarnings("unchecked")
   static Behavior<Object> proxied() {
     Object handler =
         Proxy.newProxyInstance(
             JavaWays.class.getClassLoader(),
-            new Class<?>[] {Function.class},
+            new Class<?>[] {Dialect.typeOfHandlers()},
             (proxy, method, arguments) -> same(arguments[0]));
-    return Behaviors.receiveMessage((Function<Object, Behavior<Object>>) handler);
+    return Dialect.receiveWith(handler);
   }
 
   private static Behavior<Object> same(Object message) {

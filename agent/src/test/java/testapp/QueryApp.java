@@ -109,8 +109,7 @@ public final class QueryApp {
   /** Keeps what it does not reject. */
   public static final class Journal extends Stores.Journal {
     @Override
-    public Future<Iterable<Optional<Exception>>> doAsyncWriteMessages(
-        Iterable<AtomicWrite> writes) {
+    Future<Iterable<Optional<Exception>>> write(Iterable<AtomicWrite> writes) {
       for (AtomicWrite write : writes) {
         for (PersistentRepr event : CollectionConverters.asJava(write.payload())) {
           if (!(event.payload() instanceof Exception)) {
@@ -118,7 +117,7 @@ public final class QueryApp {
           }
         }
       }
-      return super.doAsyncWriteMessages(writes);
+      return super.write(writes);
     }
   }
 

@@ -5,11 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import org.apache.pekko.Done;
 import org.apache.pekko.persistence.AtomicWrite;
-import org.apache.pekko.persistence.PersistentRepr;
-import org.apache.pekko.persistence.journal.japi.AsyncWriteJournal;
 import org.apache.pekko.persistence.state.DurableStateStoreProvider;
 import org.apache.pekko.persistence.state.scaladsl.DurableStateStore;
 import org.apache.pekko.persistence.state.scaladsl.DurableStateUpdateStore;
@@ -22,10 +19,9 @@ public final class Stores {
   private Stores() {}
 
   /** Rejects an event that is an exception, and waits for one that is a future. */
-  public static class Journal extends AsyncWriteJournal {
+  public static class Journal extends Dialect.Journal {
     @Override
-    public Future<Iterable<Optional<Exception>>> doAsyncWriteMessages(
-        Iterable<AtomicWrite> writes) {
+    Future<Iterable<Optional<Exception>>> write(Iterable<AtomicWrite> writes) {
       List<Optional<Exception>> results = new ArrayList<>();
       Future<?> written = Future.unit();
       for (AtomicWrite write : writes) {
@@ -34,22 +30,6 @@ public final class Stores {
         written = event instanceof Future<?> gate ? gate : written;
       }
       return written.map(unused -> results, context().dispatcher());
-    }
-
-    @Override
-    public Future<Void> doAsyncDeleteMessagesTo(String id, long to) {
-      return Future.successful(null);
-    }
-
-    @Override
-    public Future<Void> doAsyncReplayMessages(
-        String id, long from, long to, long max, Consumer<PersistentRepr> replay) {
-      return Future.successful(null);
-    }
-
-    @Override
-    public Future<Long> doAsyncReadHighestSequenceNr(String id, long from) {
-      return Future.successful(0L);
     }
   }
 

@@ -106,6 +106,8 @@ final class ElementScenes(shared: Shared) {
     "flatMapConcat" -> flow.flatMapConcat(it => Source(List(it, it))),
     "flatMapSingle" -> flow.flatMapMerge(4, Source.single(_)),
     "flatMapFuture" -> flow.flatMapMerge(4, it => Source.future(later(it))),
+    "flatMapComplete" -> flow.flatMapMerge(4, { it => val done = Promise[Notes](); try Source.future(done.future) finally done.success(it) }),
+    "flatMapList" -> flow.flatMapMerge(4, it => Source(List(it, it))),
     "innerStream" -> flow.mapAsync(4)(Source.single(_).runWith(Sink.head)),
     "restarting" -> RestartFlow.onFailuresWithBackoff(RestartSettings(patience, patience, 0))(() => flow),
     "partition" -> Flow.fromGraph(GraphDSL.create() { implicit builder =>

@@ -35,6 +35,8 @@ final class SourceScenes(shared: Shared) {
       "resource" -> Source.unfoldResource[Int, Int](() => 1, Some(_), _ => ()),
       "publisher" -> JavaFlowSupport.Source.fromPublisher(publisher),
       "own" -> Source.fromGraph(Own),
+      "appendedIterator" -> Source(List.empty[Int]).map(identity).concatLazy(Source.fromIterator(() => Iterator(1))),
+      "mergedIterator" -> Source.single(1).flatMapMerge(2, _ => Source.fromIterator(() => Iterator(1))),
       "nested" -> Source.single(1).flatMapConcat(_ => Source.fromGraph(Own)))
     check(outside = true)(ifThereIs("stream.impl.fusing.FlattenConcat")(Seq(
       "wideIterator" -> Source.single(1).via(WideConcat((_: Int) => Source.fromIterator(() => Iterator(1)))),
@@ -42,6 +44,7 @@ final class SourceScenes(shared: Shared) {
     check(outside = false)(
       "single" -> Source.single(1),
       "list" -> Source(List(1, 2)).async.map(identity),
+      "appendedList" -> Source.single(1).drop(1).concatLazy(Source(List(1, 2))),
       "javaList" -> org.apache.pekko.stream.javadsl.Source.from(java.util.List.of(1, 2)).asScala,
       "repeat" -> Source.repeat(1),
       "future" -> Source.future(ask()),

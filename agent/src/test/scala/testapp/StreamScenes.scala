@@ -3,8 +3,9 @@ package testapp
 import java.util.concurrent.{CountDownLatch, LinkedBlockingQueue}
 import org.apache.pekko.NotUsed
 import org.apache.pekko.actor.{ActorRef, ActorSystem}
-import org.apache.pekko.stream.{KillSwitches, OverflowStrategy}
+import org.apache.pekko.stream.{Attributes, Inlet, KillSwitches, OverflowStrategy, SinkShape}
 import org.apache.pekko.stream.scaladsl._
+import org.apache.pekko.stream.stage.{GraphStage, GraphStageLogic}
 import org.apache.pekko.util.ByteString
 import scala.concurrent.{Await, ExecutionContext, Future, Promise}
 import scala.concurrent.duration._
@@ -49,6 +50,23 @@ final class StreamScenes(shared: Shared) {
     play("feedAfterEnd")(feedAfterEnd())
     play("feedWhileDraining")(feedWhileDraining())
     play("watchAfterEnd")(watchAfterEnd())
+    play("stageActor")(stageActor())
+  }
+
+  /** Messages to a stage's own actor, which come while it handles the first. */
+  private def stageActor(): Unit = {
+    val (actor, heard, gate) = (new LinkedBlockingQueue[ActorRef], new LinkedBlockingQueue[Note], new CountDownLatch(1))
+    Source.never[Note].runWith(new GraphStage[SinkShape[Note]] {
+      val shape: SinkShape[Note] = SinkShape(Inlet("in"))
+      def createLogic(attributes: Attributes): GraphStageLogic = new GraphStageLogic(shape) {
+        setHandler(shape.in, eagerTerminateInput)
+        override def preStart(): Unit = actor.add(getStageActor { _ => gate.await(); heard.add(mark()) }.ref)
+      }
+    })
+    val stage = take(actor)
+    val sent = Seq.fill(Elements)(step { val note = mark(); stage ! "hello"; note })
+    gate.countDown()
+    sent.foreach(Claims.before(_, take(heard)))
   }
 
   /** Runs the source until a step ends it. Returns what that step sent before, once it has ended. */

@@ -6,7 +6,7 @@ import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.services.Library;
-import io.causeline.agent.weave.Scala3Modules;
+import io.causeline.agent.weave.UntestedModules;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.wire.TypeNames;
 import java.io.File;
@@ -104,7 +104,8 @@ public final class DryRun {
       return build;
     }
     loadAll(new Weaver(AllHooks.list()).classNames());
-    if (build.scala().equals("3")) {
+    UntestedModules.noteBuild(build);
+    if (build.scala().equals("3") || build.isPekko2()) {
       loadAll(untestedClasses());
     }
     checkSettings(root.equals("akka.") ? root : "pekko.");
@@ -147,7 +148,7 @@ public final class DryRun {
       }
     }
     return files.stream()
-        .filter(file -> file.matches("[^$]*\\.class") && Scala3Modules.untested(file) != null)
+        .filter(file -> file.matches("[^$]*\\.class") && UntestedModules.of(file) != null)
         .map(file -> file.substring(0, file.lastIndexOf('.')))
         .toList();
   }

@@ -73,6 +73,7 @@ final class App implements AutoCloseable {
     command.add(lane(Integer.getInteger("lane-percent", 100)));
     command.add("-Dcauseline.test.generate-at-once=" + System.getProperty("generate", "true"));
     command.add("-Dskip=" + System.getProperty("skip", ""));
+    command.add("-Dcauseline.test.any-build=" + Boolean.getBoolean("any-build"));
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classPath, "testapp." + main));
     command.addAll(List.of(arguments));

@@ -1,5 +1,8 @@
 package io.causeline.agent;
 
+import org.junit.platform.launcher.PostDiscoveryFilter;
+import org.junit.platform.engine.support.descriptor.MethodSource;
+import org.junit.platform.engine.FilterResult;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -13,7 +16,7 @@ import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
 /**
  * Runs tests outside Maven, so that several builds can run at once: each {@code Class#method} that
- * is given, or else all.
+ * is given, or else all. The property {@code without} lists classes and methods to leave out.
  */
 public final class MatrixCell {
   private static final String PACKAGE = "io.causeline.agent";
@@ -31,12 +34,24 @@ public final class MatrixCell {
                         : Stream.of(arguments)
                             .map(it -> DiscoverySelectors.selectMethod(PACKAGE + "." + it))
                             .toList())
-                .filters(ClassNameFilter.includeClassNamePatterns(".*IT"))
+                .filters(ClassNameFilter.includeClassNamePatterns(".*IT"), without(System.getProperty("without", "")))
                 .build(),
             listener);
     TestExecutionSummary summary = listener.getSummary();
     summary.printFailuresTo(new PrintWriter(System.out, true, StandardCharsets.UTF_8), 12);
     System.out.println(summary.getTestsSucceededCount() + " tests passed");
     System.exit(summary.getTotalFailureCount() == 0 && summary.getTestsFoundCount() > 0 ? 0 : 1);
+  }
+
+  private static PostDiscoveryFilter without(String names) {
+    List<String> leftOut = List.of(names.split(" "));
+    return test -> {
+      if (test.getSource().orElse(null) instanceof MethodSource method) {
+        String type = method.getJavaClass().getSimpleName();
+        return FilterResult.includedIf(
+            !leftOut.contains(type) && !leftOut.contains(type + "#" + method.getMethodName()));
+      }
+      return FilterResult.included(null);
+    };
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.streams.BatchHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
@@ -54,6 +55,7 @@ public final class AllHooks {
           ElementHooks.class,
           EndHooks.class,
           HttpHooks.class,
+          BatchHooks.class,
           BodyHooks.class,
           JdkClientHooks.class,
           JdkServerHooks.class,

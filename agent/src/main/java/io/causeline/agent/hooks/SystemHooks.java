@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.UntestedModules;
 import io.causeline.agent.ProbeRunner;
 import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
@@ -112,7 +113,9 @@ public final class SystemHooks {
           LastingClasses.deploy(system.getClass().getClassLoader());
         }
         String version = (String) Reflect.call(system, "settings", "ConfigVersion");
-        String refusal = Privileged.get(() -> Build.of(system.getClass(), version)).refusal();
+        Build build = Privileged.get(() -> Build.of(system.getClass(), version));
+        UntestedModules.noteBuild(build);
+        String refusal = build.refusal();
         if (refusal == null) {
           Privileged.run(() -> ProbeRunner.probe(system.getClass(), AllHooks.list()));
         } else {

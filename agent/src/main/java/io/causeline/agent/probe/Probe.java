@@ -1,5 +1,8 @@
 package io.causeline.agent.probe;
 
+import scala.runtime.BoxedUnit;
+import scala.runtime.AbstractPartialFunction;
+import java.util.function.Consumer;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import java.time.Duration;
@@ -96,21 +99,19 @@ public final class Probe {
 
     @Override
     public Receive createReceive() {
-      return receiveBuilder()
-          .matchEquals(Note.ASK, note -> ready, note -> getSender().tell(note, getSelf()))
-          .matchEquals(
-              Note.ASK,
-              note -> {
-                stash();
-                getContext().getChildren().forEach(child -> child.tell(Note.TICK, getSelf()));
-              })
-          .matchEquals(
-              Note.TICK,
-              note -> {
-                ready = true;
-                unstashAll();
-              })
-          .build();
+      return new Receive(new Handler(this::handle));
+    }
+
+    private void handle(Note note) {
+      if (note == Note.TICK) {
+        ready = true;
+        unstashAll();
+      } else if (ready) {
+        getSender().tell(note, getSelf());
+      } else {
+        stash();
+        getContext().getChildren().forEach(child -> child.tell(Note.TICK, getSelf()));
+      }
     }
   }
 
@@ -118,17 +119,37 @@ public final class Probe {
   public static final class Ticker extends AbstractActorWithTimers {
     @Override
     public Receive createReceive() {
-      return receiveBuilder()
-          .matchEquals(
-              Note.FAIL,
-              note -> {
-                throw new IllegalStateException("as planned");
-              })
-          .matchEquals(
-              Note.TICK,
-              note -> getTimers().startTimerWithFixedDelay(note, Note.ASK, Duration.ofMillis(1)))
-          .matchEquals(Note.ASK, note -> getContext().stop(getSelf()))
-          .build();
+      return new Receive(new Handler(this::handle));
+    }
+
+    private void handle(Note note) {
+      if (note == Note.FAIL) {
+        throw new IllegalStateException("as planned");
+      } else if (note == Note.TICK) {
+        getTimers().startTimerWithFixedDelay(note, Note.ASK, Duration.ofMillis(1));
+      } else {
+        getContext().stop(getSelf());
+      }
+    }
+  }
+
+  /** The framework's own builder of these takes other interfaces in Pekko 2. */
+  static final class Handler extends AbstractPartialFunction<Object, BoxedUnit> {
+    private final Consumer<Note> code;
+
+    Handler(Consumer<Note> code) {
+      this.code = code;
+    }
+
+    @Override
+    public boolean isDefinedAt(Object message) {
+      return message instanceof Note;
+    }
+
+    @Override
+    public BoxedUnit apply(Object message) {
+      code.accept((Note) message);
+      return BoxedUnit.UNIT;
     }
   }
 }

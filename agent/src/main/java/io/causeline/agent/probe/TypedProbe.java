@@ -55,8 +55,8 @@ final class TypedProbe extends AbstractBehavior<Note> {
             note -> {
               stash.stash(note);
               return stash.unstashAll(
-                  Behaviors.receiveMessage(
-                      again -> {
+                  Behaviors.receive(
+                      (context, again) -> {
                         unstashed.countDown();
                         return Behaviors.same();
                       }));

@@ -85,11 +85,10 @@ public final class AwaitedResult {
             && (valueOf(future) == MessageClasses.valueOf(element) || holdsResult(element)));
   }
 
-  /** A wide {@code flatMapConcat} buffers a complete future's result in one of these. */
+  /** A stage that flattens sources buffers a complete future's result in one of these. */
   private static boolean holdsResult(@Nullable Object element) {
     return element != null
-        && Framework.isA(
-            element.getClass(), "stream.impl.fusing.FlattenConcat$InflightCompletedFutureSource");
+        && Framework.nameOf(element.getClass()).endsWith("$InflightCompletedFutureSource");
   }
 
   private static @Nullable Object valueOf(Object future) {

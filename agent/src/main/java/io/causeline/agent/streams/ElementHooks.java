@@ -76,7 +76,7 @@ public final class ElementHooks {
     public static void enter(
         @This StreamPart interpreter, @Argument(0) StreamPart.Connection connection) {
       if (interpreter.causelineFollowed() != null
-          && connection.causelineDownstream().causelineFollowed() instanceof StreamStage stage) {
+          && StreamPart.followed(connection.causelineDownstream()) instanceof StreamStage stage) {
         stage.enter();
       }
     }
@@ -95,7 +95,7 @@ public final class ElementHooks {
     public static void enter(
         @This StreamPart interpreter, @Argument(0) StreamPart.Connection connection) {
       if (interpreter.causelineFollowed() != null
-          && connection.causelineUpstream().causelineFollowed() instanceof StreamStage stage) {
+          && StreamPart.followed(connection.causelineUpstream()) instanceof StreamStage stage) {
         stage.enterOnDemand();
       }
     }
@@ -140,7 +140,7 @@ public final class ElementHooks {
       if (causes != null) {
         var connection = (StreamPart.Connection) connections[inlets + outlet.causelineIndex()];
         if (connection.causelineFollowed() instanceof ElementCauses untaken
-            && connection.causelineDownstream().causelineFollowed() instanceof StreamStage next) {
+            && StreamPart.followed(connection.causelineDownstream()) instanceof StreamStage next) {
           next.skip(untaken);
         }
         connection.causelineFollowed(causes);
@@ -177,14 +177,14 @@ public final class ElementHooks {
   public static final class CrossBoundary {
     @OnMethodEnter
     public static void enter(@This StreamPart logic) {
-      if (logic.causelineFollowed() instanceof StreamStage stage) {
-        stage.enterOnMessage();
+      if (logic.causelineFollowed() instanceof StreamStage stage && !BatchHooks.isSubscriber(logic)) {
+        stage.enterOnMessage(null);
       }
     }
 
     @OnMethodExit(onThrow = true)
     public static void exit(@This StreamPart logic) {
-      if (logic.causelineFollowed() instanceof StreamStage stage) {
+      if (logic.causelineFollowed() instanceof StreamStage stage && !BatchHooks.isSubscriber(logic)) {
         stage.leaveMessage();
       }
     }

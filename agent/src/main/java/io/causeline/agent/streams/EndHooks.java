@@ -27,8 +27,8 @@ public final class EndHooks {
 
   public static void close(StreamPart.Connection connection, boolean fails) {
     if ((connection.causelineState() & OUT_CLOSED) == 0
-        && connection.causelineDownstream().causelineFollowed() instanceof StreamStage) {
-      Object upstream = connection.causelineUpstream().causelineFollowed();
+        && StreamPart.followed(connection.causelineDownstream()) instanceof StreamStage) {
+      Object upstream = StreamPart.followed(connection.causelineUpstream());
       if (upstream instanceof StreamStage stage) {
         connection.causelineEnd(!fails || stage.failsForInput() ? stage.causesOfEnd() : OF_FAILURE);
       } else {
@@ -41,6 +41,7 @@ public final class EndHooks {
   public static void deliver(StreamPart.Connection connection, ElementCauses end) {
     StreamPart logic = connection.causelineDownstream();
     if ((connection.causelineState() & (PUSHING | IN_CLOSED)) == 0
+        && logic != null
         && logic.causelineFollowed() instanceof StreamStage stage) {
       stage.enterOnEnd(logic, connection, end);
     }
@@ -81,7 +82,7 @@ public final class EndHooks {
   public static final class CrossBoundary {
     @OnMethodEnter
     public static void enter(@This StreamPart logic) {
-      if (logic.causelineFollowed() instanceof StreamStage stage) {
+      if (logic.causelineFollowed() instanceof StreamStage stage && !BatchHooks.isSubscriber(logic)) {
         stage.enterOnLastMessage();
       }
     }

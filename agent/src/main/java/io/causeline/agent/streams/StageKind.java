@@ -18,7 +18,7 @@ enum StageKind {
       GraphStages.(Identity|Detacher|MonitorFlow) CoupledTerminationBidi
       Merge MergePreferred MergePrioritized Interleave Concat OrElse
       Broadcast Balance UnzipWith[0-9]+ MergeHub BroadcastHub PartitionHub BoundedSourceQueueStage
-      FlattenMerge Switch FutureFlow SetupFlowStage SetupSourceStage LazySource
+      FailedConcat Switch FutureFlow SetupFlowStage SetupSourceStage LazySource
       RestartWithBackoff(Source|Flow|Sink) GraphStages.FutureFlattenSource
       ActorRefBackpressureSinkStage QueueSink FastForwardingFilter
       HttpEntity.Limitable StreamUtils.DelayCancellationStage \\S*OneHundredContinueStage
@@ -32,8 +32,8 @@ enum StageKind {
       """
       GraphStages.(TerminationWatcher|IgnoreSink) ActorRefSinkStage HeadOptionStage TakeLastStage
       CountSink"""),
-  /** It passes elements on, and then gives out one that is as a fixed source's. */
-  APPENDS("SingleConcat"),
+  /** It passes elements on, and then gives out some that are as a fixed source's. */
+  APPENDS("(Single|Iterable|Repeat)Concat"),
   /** It keeps its latest element, or the parts of that, until they are asked for. */
   HOLDS("Filter MapConcat Expand Throttle Partition WireTap"),
   /** It keeps the first element of each substream, and its latest. */
@@ -60,12 +60,14 @@ enum StageKind {
   AWAITS_CALLBACK("MapAsyncUnordered"),
   /** It gives out the elements of the first source in its buffer, which may be a future. */
   CONCATENATES("FlattenConcat"),
+  /** It passes on the elements of its inner sources. In Pekko 2, a callback brings a future's. */
+  FLATTENS("FlattenMerge"),
   /** A callback or a message brings it each element. */
   RECEIVES("QueueSource ActorRefSource ActorRefBackpressureSource SubSource MaybeSource"),
   /** It queues the elements that come over an asynchronous boundary. */
   BOUNDARY("ActorGraphInterpreter.BatchingActorInputBoundary"),
   /** Whoever ran the stream has caused its elements. */
-  FIXED("(Iterable|Array|Range|LazySingle|Empty)Source GraphStages.(Single|Repeat)Source"),
+  FIXED("(Iterable|Iterator|Array|Range|LazySingle|Empty)Source GraphStages.(Single|Repeat)Source"),
   /** The same, together with whoever completes its future. */
   FUTURE("LazyFutureSource GraphStages.FutureSource"),
   /** Any other stage. The causes of all that it does are unknown. */
@@ -90,6 +92,8 @@ enum StageKind {
     StageKind kind = KINDS.get(logic.getClass());
     return switch (kind) {
       case FIXED, BOUNDARY -> StreamSources.isOutside(logic) ? UNKNOWN : kind;
+      case APPENDS -> StreamSources.appendsFromOutside(logic) ? UNKNOWN : kind;
+      case FLATTENS -> StreamSources.awaitsInnerFutures(logic) ? kind : PASSES;
       case KEEPS_STATE -> StreamSources.isMapConcat(logic) ? HOLDS : kind;
       case ACCUMULATES -> StreamSources.isSupervised(logic) ? KEEPS_STATE : kind;
       default -> kind;
@@ -114,6 +118,7 @@ enum StageKind {
   boolean readsFutures() {
     return this == AWAITS
         || this == CONCATENATES
+        || this == FLATTENS
         || this == AWAITS_CALLBACK
         || this == FUTURE
         || keepsResults();

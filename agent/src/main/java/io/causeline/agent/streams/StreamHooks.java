@@ -36,6 +36,7 @@ public final class StreamHooks {
   private static final String SWITCH = "stream.TerminationSignal";
   private static final String PROCESSOR = "stream.impl.VirtualProcessor";
   private static final String PUBLISHER = "stream.impl.ActorPublisher";
+  private static final String FAN_OUT = "stream.impl.FanoutPublisherBridgePublisher";
   private static final String OUTPUT =
       "stream.impl.fusing.ActorGraphInterpreter$OutputBoundaryPublisher";
   private static final String BROADCAST = "stream.scaladsl.BroadcastHub$BroadcastSinkLogic";
@@ -47,12 +48,13 @@ public final class StreamHooks {
   private static final String PARTITIONED_RESULT = "stream.MapAsyncPartitioned$Holder";
   private static final String CONCATENATED_RESULT =
       "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource";
+  private static final String FLATTENED_RESULT = "stream.impl.fusing.InflightSources$InflightPendingFutureSource";
 
   private StreamHooks() {}
 
   /** A future's callback leaves its result where the stream may find it before it is woken. */
   @Hook(
-      in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT},
+      in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT, FLATTENED_RESULT},
       method = "apply",
       first = "Try")
   public static final class LeaveResult {
@@ -63,7 +65,7 @@ public final class StreamHooks {
   }
 
   @Hook(
-      in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT},
+      in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT, FLATTENED_RESULT},
       method = {
         "Holder#elem|out",
         "FutureSource#next",
@@ -93,7 +95,7 @@ public final class StreamHooks {
 
   /** An end that comes before anybody listens is left for whoever comes. */
   @Hook(
-      in = {SUB_SOURCE, SUB_SINK, SWITCH, PROCESSOR, PUBLISHER, OUTPUT, BROADCAST},
+      in = {SUB_SOURCE, SUB_SINK, SWITCH, PROCESSOR, PUBLISHER, FAN_OUT, OUTPUT, BROADCAST},
       method = {
         "SubSource#completeSubstream",
         "SubSource#failSubstream",
@@ -132,7 +134,7 @@ public final class StreamHooks {
   }
 
   @Hook(
-      in = {PROCESSOR, PUBLISHER, OUTPUT},
+      in = {PROCESSOR, PUBLISHER, FAN_OUT, OUTPUT},
       method = {"subscribe", "Publisher#reportSubscribeFailure"})
   public static final class SubscribeLate {
     @OnMethodEnter

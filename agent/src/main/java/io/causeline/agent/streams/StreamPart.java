@@ -8,11 +8,16 @@ public interface StreamPart {
 
   void causelineFollowed(@Nullable Object state);
 
+  static @Nullable Object followed(@Nullable StreamPart part) {
+    return part == null ? null : part.causelineFollowed();
+  }
+
   /** What joins one stage's outlet to another's inlet. */
   interface Connection extends StreamPart {
-    StreamPart causelineUpstream();
+    /** Pekko 2 lets go of a stage that has ended. */
+    @Nullable StreamPart causelineUpstream();
 
-    StreamPart causelineDownstream();
+    @Nullable StreamPart causelineDownstream();
 
     /** The interpreter's flags. */
     int causelineState();

@@ -49,6 +49,8 @@ final class StreamSources {
     KNOWN,
     /** It is fixed, unless it holds a function that makes an iterator. */
     ELEMENTS,
+    /** It holds such a function. */
+    ITERATOR,
     /** It takes the elements of another stream, or of any library's publisher. */
     BOUNDARY,
     /** It calls a function for each element. */
@@ -65,12 +67,26 @@ final class StreamSources {
 
   static boolean anyIsOutside(Object[] stages) {
     for (Object stage : stages) {
-      if ((Integer) Objects.requireNonNull(Reflect.read(INLETS.get(stage.getClass()), stage)) == 0
-          && isOutside(stage)) {
+      int inlets = (Integer) Objects.requireNonNull(Reflect.read(INLETS.get(stage.getClass()), stage));
+      if (inlets == 0 ? isOutside(stage) : appendsFromOutside(stage)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Pekko 2 runs no source for {@code concatLazy}, but a stage that takes the source's elements. */
+  static boolean appendsFromOutside(Object stage) {
+    String name = nameOf(stage);
+    return name.startsWith("stream.impl.JavaStreamConcat")
+        || (name.startsWith("stream.impl.IterableConcat")
+            && !wasGiven(stage, "createIterator", StreamSources::isKnownFunction));
+  }
+
+  /** Whether a {@code flatMapMerge} takes a future's result itself, with no substream. */
+  static boolean awaitsInnerFutures(Object stage) {
+    return FIELDS.get(stage.getClass()).stream()
+        .anyMatch(field -> field.getName().endsWith("pendingInflightSources"));
   }
 
   /** Whether a stream accepts connections. */
@@ -90,7 +106,8 @@ final class StreamSources {
         || (name.startsWith("stream.impl.fusing.Map")
             && wasGiven(stage, "f", function -> nameOf(function).startsWith("http.")))) {
       Object[] ports = (Object[]) Reflect.call(stage, "portToConn");
-      return isLastRoute(((StreamPart.Connection) ports[1]).causelineDownstream());
+      StreamPart next = ((StreamPart.Connection) ports[1]).causelineDownstream();
+      return next != null && isLastRoute(next);
     }
     return name.startsWith("http.impl.engine.server.");
   }
@@ -145,7 +162,7 @@ final class StreamSources {
 
   /** Whether a boundary's output goes to another library, whose code then runs in the stream. */
   static boolean hasOutsideSubscriber(Object stage) {
-    return holds(stage, "subscriber", it -> !nameOf(it).contains("$BatchingActorInputBoundary$"));
+    return holds(stage, "subscriber", it -> !nameOf(it).contains("$BatchingActorInputBoundary"));
   }
 
   /** Whether a stage that makes groups has put an element aside for the next one. */
@@ -159,6 +176,7 @@ final class StreamSources {
     return switch (KINDS.get(source.getClass())) {
       case KNOWN -> false;
       case ELEMENTS -> wasGiven(source, "elem", StreamSources::makesIterator);
+      case ITERATOR -> !wasGiven(source, "createIterator", StreamSources::isKnownFunction);
       case BOUNDARY -> holds(source, "publisher", publisher -> !isStreams(publisher));
       case UNFOLD -> !wasGiven(source, "f", StreamSources::isKnownFunction);
       case OTHER -> true;
@@ -168,6 +186,7 @@ final class StreamSources {
   /** The same for a source whose elements a stage takes without running it. */
   static boolean isOutsideUnrun(Object source) {
     return nameOf(source).equals("stream.impl.JavaStreamSource")
+        || holds(source, "createIterator", maker -> !isKnownFunction(maker))
         || holds(source, "elements", StreamSources::makesIterator);
   }
 
@@ -176,15 +195,15 @@ final class StreamSources {
         && holds(elements, "f", maker -> !isKnownFunction(maker));
   }
 
-  /** One that repeats an element, or a journal's query. */
+  /** One that repeats an element or reads a collection, or a journal's query. */
   private static boolean isKnownFunction(Object function) {
     String name = nameOf(function);
-    return name.startsWith("stream.scaladsl.Source$") || name.startsWith("persistence.");
+    return name.startsWith("stream.scaladsl.Source$") || name.startsWith("stream.scaladsl.FlowOps$") || name.startsWith("persistence.");
   }
 
   private static boolean isStreams(Object publisher) {
     String name = nameOf(publisher);
-    return name.endsWith("$OutputBoundaryPublisher") || name.equals("stream.impl.ActorPublisher");
+    return name.endsWith("$OutputBoundaryPublisher") || name.equals("stream.impl.ActorPublisher") || name.equals("stream.impl.FanoutPublisherBridgePublisher");
   }
 
   /** A running stage is an inner object of the one that the application made. */
@@ -211,6 +230,8 @@ final class StreamSources {
     if (name.startsWith(STAGES + "SingleSource")
         || name.startsWith("stream.impl.fusing.IterableSource")) {
       return Kind.ELEMENTS;
+    } else if (name.startsWith("stream.impl.fusing.IteratorSource")) {
+      return Kind.ITERATOR;
     } else if (name.endsWith("$BatchingActorInputBoundary")) {
       return Kind.BOUNDARY;
     } else if (name.startsWith("stream.impl.Unfold")) {

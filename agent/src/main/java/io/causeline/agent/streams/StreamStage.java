@@ -144,7 +144,7 @@ public final class StreamStage {
 
   /** The same for a callback or a timer. */
   public void enterOnCallback(@Nullable Object event) {
-    if (kind.getsElementsByCallback()) {
+    if (kind.getsElementsByCallback() || (kind == StageKind.FLATTENS && event instanceof Carrier)) {
       enter();
       ElementCauses arriving = actor.takeArriving();
       brought = kind == StageKind.RECEIVES ? arriving : null;
@@ -158,11 +158,15 @@ public final class StreamStage {
     }
   }
 
-  /** Notes that the running step's message has brought an element over the boundary. */
-  public void enterOnMessage() {
+  /**
+   * Notes that the running step's message has brought an element over the boundary.
+   *
+   * @param own the element's causes, if they are not the message's
+   */
+  public void enterOnMessage(@Nullable ElementCauses own) {
     actor.beginStages();
     enter();
-    Objects.requireNonNull(boundary).add(isRunning() ? actor.ofStep() : UNKNOWN);
+    Objects.requireNonNull(boundary).add(!isRunning() ? UNKNOWN : own != null ? own : actor.ofStep());
   }
 
   /** The same for the stream's end. */

@@ -11,10 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param scala "2.12", "2.13" or "3"
  */
 public record Build(String product, String version, String scala) {
-  private static final Pattern KNOWN = Pattern.compile("Pekko 1\\.[0-7]\\..*|Akka 2\\.6\\..*");
+  private static final Pattern KNOWN = Pattern.compile("Pekko (1\\.[0-7]\\..*|2\\.0\\.\\d+)|Akka 2\\.6\\..*");
 
   /** Its hooks name lambdas and anonymous classes by numbers, which any release may change. */
   private static final String KNOWN_FOR_SCALA_3 = "Pekko 1.1.5";
+
+  /** {@code agent/on-jars} sets this, to find out what holds on a build that is not supported. */
+  private static final boolean ON_TRIAL = Boolean.getBoolean("causeline.test.any-build");
+
+  public static boolean isOnTrial() {
+    return ON_TRIAL;
+  }
+
+  public boolean isPekko2() {
+    return product.equals("Pekko") && version.startsWith("2.");
+  }
 
   /** The build that has this class of the package {@code actor}. */
   public static Build of(Class<?> type, String version) {
@@ -37,7 +48,9 @@ public record Build(String product, String version, String scala) {
   /** Why a node with this build is a gap, or null if the start-up probe is to decide. */
   public @Nullable String refusal() {
     String release = product + " " + version;
-    if (!KNOWN.matcher(release).matches()) {
+    if (ON_TRIAL) {
+      return null;
+    } else if (!KNOWN.matcher(release).matches()) {
       return release + " is not a version that the agent knows";
     } else if (scala.equals("2.12")) {
       return this + " is not supported; use its build for 2.13";

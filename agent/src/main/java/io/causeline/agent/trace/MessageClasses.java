@@ -48,6 +48,7 @@ public final class MessageClasses {
       Map.ofEntries(
           Map.entry("actor.typed.internal.AdaptMessage", Kind.ADAPTER),
           Map.entry("actor.Terminated", Kind.TERMINATED),
+          Map.entry("actor.ReceiveTimeout", Kind.RECEIVE_TIMEOUT),
           Map.entry("actor.ReceiveTimeout$", Kind.RECEIVE_TIMEOUT),
           Map.entry("actor.ActorSelectionMessage", Kind.SELECTION));
 

@@ -37,6 +37,9 @@ final class Signs {
   private static final String STORED_FSM = "persistence.fsm.PersistentFSMBase$$anonfun$";
   private static final String UNHANDLED = "$$handleEventDefault$1";
 
+  /** Only the streams of Pekko 2 have this. */
+  private static final String BATCHES = "stream.impl.fusing.ActorGraphInterpreter$OnNextBatch";
+
   private static final TreeMap<String, String> BY_PREFIX =
       new TreeMap<>(
           Map.ofEntries(
@@ -92,7 +95,10 @@ final class Signs {
               entry("persistence.typed.state.", "persistence.typed.state.RecoveryCompleted"),
               entry("stream.MapAsyncPartitioned", "stream.MapAsyncPartitioned"),
               entry("stream.impl.BoundedSourceQueueStage", "stream.BoundedSourceQueue"),
-              entry("stream.impl.fusing.FlattenConcat", "stream.impl.fusing.FlattenConcat"),
+              entry("stream.impl.fusing.FlattenConcat", "stream.impl.fusing.FlattenConcat !" + BATCHES),
+              entry("stream.impl.fusing.InflightSources", BATCHES),
+              entry("stream.impl.FanoutPublisherBridge", BATCHES),
+              entry("stream.stage.GraphStageLogic$StageActor$LazyDispatch", BATCHES),
               entry("http.impl.engine.http2.", "http.impl.engine.http2.Http2Blueprint"),
               // What is named after the root package, or by the compiler
               entry(FSM + "akka$", NEVER),

@@ -105,7 +105,7 @@ public final class Weaver implements ClassFileTransformer {
       }
     }
     // A transformer cannot load a class that it needs for every class.
-    var unusedAnswer = Scala3Modules.untested("");
+    UntestedModules.noteClass("", new byte[0]);
     var unusedLibrary = JoiningLibrary.of(null, "");
     jvm = instrumentation;
     instrumentation.addTransformer(this);
@@ -144,9 +144,8 @@ public final class Weaver implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
-    String untested = name == null ? null : Scala3Modules.untested(name);
-    if (untested != null && Scala3Modules.isScala3(bytes)) {
-      Node.blind(Scala3Modules.refusal(untested));
+    if (name != null) {
+      UntestedModules.noteClass(name, bytes);
     }
     Target target = targets.get(name);
     byte[] hooked = target == null ? null : hook(loader, target, bytes);

@@ -82,6 +82,11 @@ public final class HandOvers {
     return element == null ? null : new Stamped(element);
   }
 
+  /** What was wrapped, for a taker that a message has put after the giver already. */
+  public static Object contentOf(Object taken) {
+    return taken instanceof Stamped stamped ? stamped.element : taken;
+  }
+
   /** Undoes {@link #wrap}. It cannot fail, or the wrapper would reach the application. */
   public static @Nullable Object unwrap(@Nullable Object taken) {
     if (!(taken instanceof Stamped stamped)) {
