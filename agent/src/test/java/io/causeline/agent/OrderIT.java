@@ -215,9 +215,9 @@ class OrderIT {
 
   private void check(String[] claim) {
     if (claim[2].equals("has at most")) {
-      assertThat(byId.values().stream().filter(entry -> entry.actorId().equals(claim[4])).count())
+      assertThat(byId.values().stream().filter(entry -> entry.actorId().equals(claim[4])))
           .as("the records of " + claim[4])
-          .isBetween(1L, Long.parseLong(claim[3]));
+          .hasSizeBetween(1, Integer.parseInt(claim[3]));
       return;
     }
     Entry first = requireNonNull(sends.get(claim[1]), claim[1]);

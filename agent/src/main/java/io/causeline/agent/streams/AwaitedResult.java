@@ -74,6 +74,13 @@ public final class AwaitedResult {
     }
   }
 
+  /** Notes that the place gets this result. Pekko 2 reads a future before it makes the place. */
+  void fill(@Nullable Object result) {
+    if (reserved != null && future != null && valueOf(future) == MessageClasses.valueOf(result)) {
+      read(future, false);
+    }
+  }
+
   /** The causes in hand, and those of the result that has been read, if there is one. */
   ElementCauses causesSoFar() {
     return causes(true);

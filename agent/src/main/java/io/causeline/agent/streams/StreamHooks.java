@@ -64,6 +64,17 @@ public final class StreamHooks {
     }
   }
 
+  @Hook(in = RESULT, method = "setElem")
+  public static final class PlaceResult {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object result) {
+      StreamStage stage = StreamStage.running();
+      if (stage != null && stage.result != null) {
+        stage.result.fill(result);
+      }
+    }
+  }
+
   @Hook(
       in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT, FLATTENED_RESULT},
       method = {
