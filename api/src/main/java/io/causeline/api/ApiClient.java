@@ -1,5 +1,8 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Revocation;
+import io.causeline.ledger.AuditEntry;
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
@@ -51,6 +54,9 @@ public final class ApiClient {
 
   private final Connection connection;
 
+  /** What each change says of its author. */
+  private final Map<String, String> headers;
+
   /**
    * Makes no connection yet.
    *
@@ -58,7 +64,40 @@ public final class ApiClient {
    * @param credentials null for a loopback cluster that has none
    */
   public ApiClient(List<String> addresses, @Nullable Credentials credentials) {
-    connection = new Connection(addresses.stream().distinct().toList(), credentials);
+    this(new Connection(addresses.stream().distinct().toList(), credentials), Map.of());
+  }
+
+  private ApiClient(Connection connection, Map<String, String> headers) {
+    this.connection = connection;
+    this.headers = headers;
+  }
+
+  /** A client whose changes are recorded with this note. */
+  public ApiClient noting(String note) {
+    return with(Requests.NOTE, Query.encode(Caller.checked("a note", note)));
+  }
+
+  /** A client that makes changes for a person, who may change only these sets unless that is null. */
+  public ApiClient speakingFor(String person, @Nullable List<String> sets) {
+    ApiClient theirs = with(Requests.FOR, Query.encode(person));
+    // A header may not be empty.
+    return sets == null ? theirs : theirs.with(Requests.SETS, String.join(",", sets) + ",");
+  }
+
+  private ApiClient with(String header, String value) {
+    Map<String, String> more = new HashMap<>(headers);
+    more.put(header, value);
+    return new ApiClient(connection, more);
+  }
+
+  /** The latest changes before the one with this number, latest first; with a set, only its own. */
+  public List<AuditEntry> audit(@Nullable String set, long before, int limit) {
+    String query = "?before=" + before + "&limit=" + limit + Query.parameter("set", set);
+    return List.of(read("/api/v1/audit" + query, AuditEntry[].class));
+  }
+
+  public void revoke(List<Revocation> certificates) {
+    write("/api/v1/certificates/revoke", new Requests.Revoke(certificates));
   }
 
   /** The view of a current monitor or, if there is none, of any that answers. */
@@ -470,7 +509,7 @@ public final class ApiClient {
 
   /** Tells every monitor that answers that it may found a cluster. Returns whether one has any. */
   public boolean allowFounding() {
-    var request = new Connection.Post(new Requests.Nothing(), "0");
+    var request = new Connection.Post(new Requests.Nothing(), "0", headers);
     for (URI monitor : connection.monitors()) {
       try {
         byte[] answer = connection.ask(monitor, "/api/v1/monitors/init", request, READ_TIMEOUT);
@@ -493,7 +532,7 @@ public final class ApiClient {
     for (URI monitor : connection.monitors()) {
       try {
         long outage = number(connection.ask(monitor, "/api/v1/outage", null, READ_TIMEOUT));
-        var request = new Connection.Post(new Requests.Recover(lost), Long.toString(outage));
+        var request = new Connection.Post(new Requests.Recover(lost), Long.toString(outage), headers);
         connection.ask(monitor, "/api/v1/monitors/recover", request, WRITE_PATIENCE);
         told.add(monitor);
       } catch (Refusal refusal) {
@@ -535,7 +574,7 @@ public final class ApiClient {
         WRITE_PATIENCE,
         (monitor, limit) -> {
           long seen = number(connection.ask(monitor, BASIS, null, limit));
-          var request = new Connection.Post(body, id + " " + began + " " + seen);
+          var request = new Connection.Post(body, id + " " + began + " " + seen, headers);
           return connection.ask(monitor, path, request, limit);
         });
   }

@@ -36,7 +36,7 @@ public final class Connection {
   private static final long RETRY_MILLIS = 150;
 
   /** What a POST sends. */
-  record Post(Object body, @Nullable String basis) {}
+  record Post(Object body, @Nullable String basis, Map<String, String> headers) {}
 
   private final List<URI> monitors;
   private final HttpClient http;
@@ -202,6 +202,7 @@ public final class Connection {
       if (body.basis() != null) {
         request.header(Requests.BASIS, body.basis());
       }
+      body.headers().forEach(request::header);
       request.header("Content-Type", "application/json");
       request.POST(
           HttpRequest.BodyPublishers.ofString(Json.MAPPER.valueToTree(body.body()).toString()));

@@ -35,6 +35,7 @@ public final class Guard implements Handler {
           "POST /api/v1/nodes/end-seen",
           "POST /api/v1/nodes/ended");
   private static final String TRUSTED = "causeline.trusted";
+  private static final String FURTHER_CHECK = "causeline.further-check";
   private static final String RECHECK = "causeline.recheck";
 
   private final String ownHost;
@@ -58,6 +59,15 @@ public final class Guard implements Handler {
     if (recheck != null) {
       recheck.require();
     }
+    Runnable further = http.attribute(FURTHER_CHECK);
+    if (further != null) {
+      further.run();
+    }
+  }
+
+  /** Adds to what {@link #requireStillTrusted} checks. */
+  static void checkWhileItLasts(Context http, Runnable check) {
+    http.attribute(FURTHER_CHECK, check);
   }
 
   @Override
@@ -85,10 +95,16 @@ public final class Guard implements Handler {
         throw Refusal.forbidden(
             "a witness's credential can only read the status, and announce and end nodes");
       }
-    } else if (changes && role != Access.ADMIN && !isFounding(role, http)) {
+    } else if (changes && role != Access.ADMIN && !isFounding(role, http) && !ownsSets(http)) {
       throw Refusal.forbidden(
           "a " + role.unit() + "'s credential cannot change anything; use an admin's");
     }
+  }
+
+  /** The ledger knows which set a change concerns. */
+  private static boolean ownsSets(Context http) {
+    List<String> sets = Caller.of(http).sets();
+    return sets != null && !sets.isEmpty();
   }
 
   /** So a first installation needs no admin's credential beside the monitors. */
@@ -103,6 +119,7 @@ public final class Guard implements Handler {
     }
     try {
       http.attribute(RECHECK, own.requireTrusted(chain));
+      Caller.of(chain[0]).attachTo(http);
       return Credentials.accessOf(chain[0]);
     } catch (SSLPeerUnverifiedException e) {
       throw Refusal.forbidden(String.valueOf(e.getMessage()));
@@ -115,14 +132,16 @@ public final class Guard implements Handler {
         ServletContextRequest.getServletContextRequest(http.req()).getConnectionMetaData();
     if (connection.getAttribute(TRUSTED) == null) {
       try {
-        LocalUser.requireClient(
-            (InetSocketAddress) connection.getRemoteSocketAddress(),
-            (InetSocketAddress) connection.getLocalSocketAddress());
+        long user =
+            LocalUser.requireClient(
+                (InetSocketAddress) connection.getRemoteSocketAddress(),
+                (InetSocketAddress) connection.getLocalSocketAddress());
+        connection.setAttribute(TRUSTED, Caller.ofLocalUser(user));
       } catch (IOException e) {
         throw Refusal.forbidden(String.valueOf(e.getMessage()));
       }
-      connection.setAttribute(TRUSTED, true);
     }
+    ((Caller) connection.getAttribute(TRUSTED)).attachTo(http);
   }
 
   /** A site can point its own name at 127.0.0.1, but its requests still carry that name. */

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Revocation;
 import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
 import java.util.List;
@@ -11,6 +12,14 @@ public final class Requests {
 
   /** The header with a {@link io.causeline.ledger.Basis}, or with an outage's number. */
   public static final String BASIS = "Causeline-Basis";
+
+  /** The headers with a change's note, and with the person for whom it is sent. */
+  public static final String NOTE = "Causeline-Note";
+
+  public static final String FOR = "Causeline-For";
+
+  /** The header that confines a change to these sets. */
+  public static final String SETS = "Causeline-Sets";
 
   private Requests() {}
 
@@ -25,6 +34,8 @@ public final class Requests {
   }
 
   public record ApplyRules(String name, String text) {}
+
+  public record Revoke(List<Revocation> certificates) {}
 
   public record Nothing() {}
 

@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import io.causeline.cli.operate.RevokeCommand;
+import io.causeline.cli.operate.AuditCommand;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.MonitorCommand;
 import io.causeline.cli.cluster.WarmUpCommand;
@@ -89,6 +91,8 @@ import picocli.CommandLine.ScopeType;
       MonitorCommand.class,
       MonitorsCommand.class,
       CredentialsCommand.class,
+      RevokeCommand.class,
+      AuditCommand.class,
       SimCommand.class,
       TapeCommand.class,
       BenchCommand.class,

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
@@ -54,6 +55,9 @@ public interface Changes {
   /** Ends these silent runs of a node as of a time, unless one has been heard from since. */
   CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since);
 
+  /** Notes that a peer with no agent has stopped, with the statements that close its gaps. */
+  CompletableFuture<Void> peerGone(String name, List<Gap> closed);
+
   /** Keeps in a node's origin what a witness has seen. It does nothing to one that has none. */
   CompletableFuture<Void> noteEnd(int node, Origin.SeenEnd end);
 
@@ -71,6 +75,8 @@ public interface Changes {
 
   /** Sets what is kept. The leader deletes the rest, from now on. */
   CompletableFuture<Void> retain(Retention retention);
+
+  CompletableFuture<Void> revoke(List<Revocation> certificates);
 
   /** Admits a monitor. If fewer than five vote, it votes once it has caught up. */
   CompletableFuture<Void> addMonitor(Member monitor);

@@ -83,12 +83,6 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> submit(Findings findings, Series series, long goodThrough);
 
-  /**
-   * Notes that a peer with no agent has stopped, with the statements that close its gaps. It is
-   * retried as findings are.
-   */
-  CompletableFuture<Void> peerGone(List<Gap> closed);
-
   /** Notes what a node has said of its peers with no agent. */
   CompletableFuture<Void> notePeers(PeerNews news);
 
@@ -118,9 +112,15 @@ public interface Ledger extends Changes, AutoCloseable {
 
   /**
    * Changes that never take effect after a later one was acknowledged. They may also fail with
-   * {@link OvertakenException}, and take 0.4 s longer.
+   * {@link OvertakenException}, and take 0.4 s longer. Each is in {@link StoredFindings#audit}.
    */
-  Changes changes(Basis basis);
+  Changes changes(Basis basis, Author author);
+
+  /**
+   * Adds to {@link StoredFindings#audit} what was asked while the ledger could store nothing, as
+   * soon as it can. It is lost if this monitor stops first.
+   */
+  void note(Author author, String action, String detail);
 
   /** The number of the latest change, for a {@link Basis}. It blocks as a read does. */
   long latestChange();

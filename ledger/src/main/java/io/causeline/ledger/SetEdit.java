@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 
@@ -10,15 +11,31 @@ import java.util.Map;
  * @param rules those of all sets
  * @param tags by rule; one that is left out has {@link RuleTags#NONE}
  * @param others the version of each other set
+ * @param reads as in {@link AuditEntry}
  */
 public record SetEdit(
     String set,
     String text,
     List<StoredRules.Definition> rules,
     Map<String, RuleTags> tags,
-    Map<String, Integer> others) {
+    Map<String, Integer> others,
+    List<String> reads) {
   /** The refusal of an edit that must be compiled again. */
   public static final String STALE = "another set of rules was changed meanwhile; ask again";
+
+  public SetEdit {
+    reads = Objects.requireNonNullElse(reads, List.of());
+  }
+
+  /** One that makes agents read nothing new. */
+  public SetEdit(
+      String set,
+      String text,
+      List<StoredRules.Definition> rules,
+      Map<String, RuleTags> tags,
+      Map<String, Integer> others) {
+    this(set, text, rules, tags, others, List.of());
+  }
 
   /** For a cluster that has only the default set. */
   public static SetEdit ofOnlySet(String text, List<StoredRules.Definition> rules) {

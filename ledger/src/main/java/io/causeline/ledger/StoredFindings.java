@@ -111,6 +111,9 @@ public interface StoredFindings {
   /** A set's latest versions, oldest first. Only the version {@code textOf} has its text. */
   List<SetVersion> versionsOf(String set, int textOf);
 
+  /** The latest changes before the one with this number, latest first; with a set, only its own. */
+  List<AuditEntry> audit(@Nullable String set, long before, int limit);
+
   /** The sets that have a history, by name. Those that were cleared are among them. */
   List<String> setsWithHistory();
 

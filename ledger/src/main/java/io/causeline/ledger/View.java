@@ -154,6 +154,7 @@ public record View(
    * @param founding whether no monitor has ever taken agents
    * @param skipped the positions that no reader can have had from this feed
    * @param page the address under which people open the web page, if the operator has given one
+   * @param revoked the serial numbers of the certificates that the API refuses
    */
   public record Storage(
       List<String> lowMonitors,
@@ -171,7 +172,8 @@ public record View(
       boolean founding,
       SkippedPositions skipped,
       AgentNotes agentNotes,
-      @Nullable String page) {
+      @Nullable String page,
+      Set<String> revoked) {
     public static final Storage ROOMY =
         new Storage(
             List.of(),
@@ -189,7 +191,8 @@ public record View(
             /* founding= */ false,
             SkippedPositions.NONE,
             AgentNotes.NONE,
-            null);
+            null,
+            Set.of());
 
     public Storage {
       agentNotes = Objects.requireNonNullElse(agentNotes, AgentNotes.NONE);

@@ -94,7 +94,7 @@ class LedgerTest {
     String id = Gap.DECLARED_LOSS + "peer-1";
     ledger.submit(Samples.findings(List.of(), List.of(Samples.gap(id, null)))).get();
 
-    ledger.peerGone(List.of(Samples.gap(id, Samples.START.plusSeconds(5)))).get();
+    ledger.peerGone("a", List.of(Samples.gap(id, Samples.START.plusSeconds(5)))).get();
 
     assertThat(ledger.view().openLosses()).isEmpty();
     assertThat(ledger.view().storage().outages()).anyMatch(Outage::endsPeer);
@@ -118,7 +118,7 @@ class LedgerTest {
         .singleElement()
         .matches(it -> it.contains("1 more") && it.endsWith("nodes gone a'"));
 
-    ledger.peerGone(PeerGaps.closed(Digest.of("a"), open, ledger.view().rosterTime())).get();
+    ledger.peerGone("a", PeerGaps.closed(Digest.of("a"), open, ledger.view().rosterTime())).get();
     ledger.applyRules("two", List.of(new Definition("s", "1"))).get();
     assertThat(ledger.view().openLosses()).isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.ledger.Author;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.ledger.Basis;
@@ -104,7 +105,7 @@ final class Merger {
     var basis = new Basis(ThreadLocalRandom.current().nextLong(), seen, seen);
     try {
       new SetEditor(ledger)
-          .apply(new SetFile(set, set, text, text.isEmpty(), false), ledger.changes(basis));
+          .apply(new SetFile(set, set, text, text.isEmpty(), false), ledger.changes(basis, Author.MONITORS));
     } catch (Refusal | RefusedException e) {
       if (e instanceof Refusal refusal && refusal.isUnavailable()) {
         throw e;

@@ -102,7 +102,7 @@ final class MonitorBackend implements Backend {
     View view = currentView();
     List<Gap> ofPeer = PeerGaps.closed(Digest.of(name), view.openLosses(), clock.now());
     if (!ofPeer.isEmpty()) {
-      return ledger().peerGone(ofPeer);
+      return changes.peerGone(name, ofPeer);
     }
     List<NodeState> runs = view.roster().stream().filter(run -> run.name().equals(name)).toList();
     if (runs.isEmpty()) {

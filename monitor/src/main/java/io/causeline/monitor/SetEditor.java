@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.rules.FieldsRead;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.engine.host.PastRule;
@@ -76,7 +77,12 @@ final class SetEditor {
                             tags.put(
                                 rule.name(), new RuleTags(set, rule.labels(), rule.shadow()))));
     return new SetEdit(
-        file.set(), file.text(), definitions(next), tags, installed.versionsBeside(file.set()));
+        file.set(),
+        file.text(),
+        definitions(next),
+        tags,
+        installed.versionsBeside(file.set()),
+        FieldsRead.added(installed.texts(), next));
   }
 
   /** Monitors take the sets by name, while an edit takes its own last so that it gets the blame. */

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** The paths that mute and resolve groups of reports. */
 final class GroupRoutes {
   private static final long MUTE_SECONDS_MOST = Duration.ofDays(3660).toSeconds();
-  private static final int NOTE_CHARACTERS_MOST = 256;
   private static final int ID_DIGITS = 32;
 
   private final Ledger ledger;
@@ -47,9 +46,8 @@ final class GroupRoutes {
       Context http, GroupMark.@Nullable State state, long seconds, String note, Changes to) {
     if (seconds < 0 || seconds > MUTE_SECONDS_MOST) {
       throw Refusal.badInput("a mute lasts from a second to ten years, or has no end");
-    } else if (note.length() > NOTE_CHARACTERS_MOST) {
-      throw Refusal.badInput("a note has at most " + NOTE_CHARACTERS_MOST + " characters");
     }
+    Caller.checked("a note", note);
     String id = wholeId(Requests.checkedGroupId(http.pathParam("id")));
     return to.markGroup(id, state, seconds, note).thenApply(done -> new Requests.Id(id));
   }

@@ -48,6 +48,7 @@ final class KnownParameters {
               "job", "outline");
       case "phases" -> List.of("from");
       case "rules/try" -> List.of("since", "from", "to", "for", "job");
+      case "audit" -> List.of("set", "before", "limit");
       case "sets" -> List.of("cleared");
       case "sets/{set}" -> List.of("version", "restartOthers");
       case "rules", "rules/clear", "sets/{set}/clear", "sets/{set}/revert" ->

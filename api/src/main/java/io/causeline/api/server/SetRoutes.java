@@ -185,7 +185,11 @@ final class SetRoutes {
   }
 
   private static boolean restartOthers(Context http) {
-    return Query.flag(http, "restartOthers", false);
+    boolean restarts = Query.flag(http, "restartOthers", false);
+    if (restarts) {
+      Caller.authorOf(http).requireToOwn(null);
+    }
+    return restarts;
   }
 
   private void refuseToPostTwice(String url, @Nullable String set) {

@@ -3,6 +3,7 @@ package io.causeline.api.server;
 import io.causeline.api.Guard;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
+import io.causeline.ledger.Author;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.security.RenewedCredentials;
@@ -86,7 +87,7 @@ public final class WebServer {
               .json(new Requests.Failure("internal error; the server's log has the cause"));
         });
     routes.exception(Refusal.class, (cause, http) -> refuse(http, cause.httpStatus(), cause));
-    routes.exception(RefusedException.class, (cause, http) -> refuse(http, 400, cause));
+    routes.exception(RefusedException.class, (cause, http) -> refuse(http, String.valueOf(cause.getMessage()).startsWith(Author.NOT_ALLOWED) ? 403 : 400, cause));
     routes.exception(UnavailableException.class, (cause, http) -> refuse(http, 503, cause));
     routes.exception(
         HttpResponseException.class, (cause, http) -> refuse(http, cause.getStatus(), cause));

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.ledger.Author;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
@@ -64,8 +65,8 @@ final class WriteRoutes {
   void addTo(RoutesConfig routes, List<URI> configuredWebhooks) {
     routes.get("/api/v1/basis", http -> http.json(new Requests.Numbered(ledger.latestChange())));
     routes.get("/api/v1/outage", http -> http.json(new Requests.Numbered(ledger.outage())));
-    routes.post(
-        "/api/v1/monitors/init", http -> http.json(new Requests.Founded(ledger.allowFounding())));
+    routes.post("/api/v1/monitors/init", this::found);
+    new AuditRoutes(ledger).addTo(routes, this);
     new SetRoutes(backend, configuredWebhooks).addTo(routes, this);
     new GroupRoutes(ledger).addTo(routes, this);
     change(routes, "retention", Retention.class, (it, to) -> to.retain(it));
@@ -93,12 +94,26 @@ final class WriteRoutes {
         "reports/delete",
         Requests.DeleteReports.class,
         (it, to) -> to.deleteReports(it.ids()).thenApply(Requests.Deleted::new));
-    routes.post(
-        "/api/v1/monitors/recover",
-        http -> {
-          long outage = numbers(http, "outage", Set.of(1))[0];
-          answer(http, ledger.recoverWithout(body(http, Requests.Recover.class).lost(), outage));
-        });
+    routes.post("/api/v1/monitors/recover", this::recover);
+  }
+
+  private void found(Context http) {
+    Author author = Caller.authorOf(http);
+    author.requireToOwn(null);
+    boolean founded = ledger.allowFounding();
+    if (!founded) {
+      ledger.note(author, "monitors init", "");
+    }
+    http.json(new Requests.Founded(founded));
+  }
+
+  private void recover(Context http) throws Exception {
+    Author author = Caller.authorOf(http);
+    author.requireToOwn(null);
+    long outage = numbers(http, "outage", Set.of(1))[0];
+    List<String> lost = body(http, Requests.Recover.class).lost();
+    answer(http, ledger.recoverWithout(lost, outage));
+    ledger.note(author, "monitors recover", lost.isEmpty() ? "" : "without " + String.join(", ", lost));
   }
 
   private static CompletableFuture<?> expect(Requests.Expected node, Changes to) {
@@ -170,7 +185,7 @@ final class WriteRoutes {
                   ? new Basis(ThreadLocalRandom.current().nextLong(), named[0], named[0])
                   : new Basis(named[0], named[1], named[2]);
           try {
-            answer(http, request.carryOut(http, body(http, type), ledger.changes(basis)));
+            answer(http, request.carryOut(http, body(http, type), ledger.changes(basis, Caller.authorOf(http))));
           } catch (OvertakenException e) {
             throw new Refusal(409, String.valueOf(e.getMessage()));
           }

@@ -1,5 +1,7 @@
 package io.causeline.cli.cluster;
 
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
 import io.causeline.api.Refusal;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -78,12 +80,38 @@ public final class Authority {
       }
       Authority authority = new Authority(home);
       for (Access role : missing) {
-        authority.issue(role, root.resolve(role.unit()), monitorHosts);
+        X500Name name = new X500Name("OU=" + role.unit() + ",CN=causeline-" + role.unit());
+        authority.issue(role, name, LIFETIME, root.resolve(role.unit()), monitorHosts);
       }
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot make credentials in " + root + ": " + e.getMessage(), e);
     }
     return missing;
+  }
+
+  /**
+   * Replaces the credentials in a person's folder, and returns that. The authority keeps a copy of
+   * the certificate, by which it can be revoked.
+   *
+   * @param sets those that a reader may change
+   */
+  public static Path issueTo(
+      String person, Access role, List<String> sets, Duration lifetime, Path root)
+      throws IOException {
+    X500NameBuilder name = new X500NameBuilder().addRDN(BCStyle.OU, role.unit());
+    sets.forEach(set -> name.addRDN(BCStyle.OU, Credentials.ADMIN_OF + set));
+    Path home = root.resolve("authority");
+    Path folder = root.resolve("people").resolve(person);
+    try {
+      X509CertificateHolder issued =
+          new Authority(home)
+              .issue(role, name.addRDN(BCStyle.CN, person).build(), lifetime, folder, List.of());
+      String copy = "cert-" + issued.getSerialNumber().toString(16) + ".pem";
+      writePem(home.resolve("issued").resolve(person).resolve(copy), issued);
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot make credentials in " + folder + ": " + e.getMessage(), e);
+    }
+    return folder;
   }
 
   private static boolean isIssued(Path folder) {
@@ -95,18 +123,17 @@ public final class Authority {
     KeyPair keys = newKeys(home);
     X500Name name = new X500Name("CN=Causeline authority " + UUID.randomUUID());
     X509v3CertificateBuilder draft =
-        draft(name, name, keys)
+        draft(name, name, LIFETIME, keys)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     Secrets.ensureHashKey(home.resolve(Credentials.HASH_KEY_FILE));
     writePem(home.resolve(Credentials.AUTHORITY_FILE), sign(draft, keys.getPrivate()));
   }
 
-  private void issue(Access role, Path folder, List<String> monitorHosts)
+  private X509CertificateHolder issue(Access role, X500Name name, Duration lifetime, Path folder, List<String> monitorHosts)
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    X500Name name = new X500Name("OU=" + role.unit() + ",CN=causeline-" + role.unit());
     X509v3CertificateBuilder draft =
-        draft(certificate.getSubject(), name, newKeys(folder))
+        draft(certificate.getSubject(), name, lifetime, newKeys(folder))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(
                 Extension.authorityKeyIdentifier,
@@ -125,7 +152,9 @@ public final class Authority {
       shareHashKey(folder.resolve(Credentials.HASH_KEY_FILE));
     }
     writePem(folder.resolve(Credentials.AUTHORITY_FILE), certificate);
-    writePem(folder.resolve(Credentials.CERTIFICATE_FILE), sign(draft, key));
+    X509CertificateHolder issued = sign(draft, key);
+    writePem(folder.resolve(Credentials.CERTIFICATE_FILE), issued);
+    return issued;
   }
 
   /**
@@ -167,14 +196,14 @@ public final class Authority {
     return keys;
   }
 
-  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys)
+  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, Duration lifetime, KeyPair keys)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()),
             Date.from(now.minus(CLOCK_SLACK)),
-            Date.from(now.plus(LIFETIME)),
+            Date.from(now.plus(lifetime)),
             subject,
             keys.getPublic())
         .addExtension(

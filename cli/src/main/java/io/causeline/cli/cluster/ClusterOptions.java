@@ -15,7 +15,7 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** Says which cluster a command talks to: a local one by its folder, or any by its addresses. */
-public final class ClusterOptions {
+public class ClusterOptions {
   @Option(names = "--dir", paramLabel = "D", description = "The folder of a local cluster.")
   @Nullable Path dir;
 

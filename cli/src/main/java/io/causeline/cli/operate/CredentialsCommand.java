@@ -1,5 +1,7 @@
 package io.causeline.cli.operate;
 
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.Authority;
 import io.causeline.cli.cluster.Secrets;
@@ -39,8 +41,18 @@ public final class CredentialsCommand implements Callable<Integer> {
       description = "Give the agents a new hash key, which every later renewal keeps.")
   boolean newHashKey;
 
+  @ArgGroup(exclusive = false)
+  @Nullable PersonOptions person;
+
   @Override
   public Integer call() throws IOException {
+    if (person != null) {
+      if (newHashKey || !hosts.isEmpty()) {
+        throw Refusal.badInput("--person goes with neither --host nor --new-hash-key");
+      }
+      Out.lines(person.issue(root));
+      return Exit.OK;
+    }
     for (String host : hosts) {
       if (!host.matches("[\\w.:*-]+")) {
         throw Refusal.badInput("--host: '" + host + "' is not a host name or an address");
@@ -80,8 +92,8 @@ public final class CredentialsCommand implements Callable<Integer> {
     return switch (role) {
       case MONITOR -> "every monitor";
       case AGENT -> "every application node; it can only send records";
-      case READER -> "people and tools that read reports, gaps and metrics";
-      case ADMIN -> "people and tools that also change rules and the cluster";
+      case READER -> "tools that read reports, gaps and metrics";
+      case ADMIN -> "tools that also change rules and the cluster. People get their own with --person";
       case WITNESS -> "causeline witness; it can only read the status, and announce and end nodes";
     };
   }

@@ -1,8 +1,8 @@
 package io.causeline.cli.operate;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
-import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
@@ -28,7 +28,7 @@ public final class MonitorsCommand {
   @Command(
       description =
           "Found a new cluster, once its first five monitors are up. One that exists is left alone.")
-  int init(@Mixin ClusterOptions cluster) throws IOException, InterruptedException {
+  int init(@Mixin ChangeOptions cluster) throws IOException, InterruptedException {
     ApiClient client = cluster.client();
     for (String told = ""; !client.allowFounding(); Thread.sleep(INIT_PAUSE_MILLIS)) {
       String problem = problemOf(client);
@@ -51,7 +51,7 @@ public final class MonitorsCommand {
 
   @Command(description = "Admit a monitor. It shares the work, and votes if fewer than five do.")
   int add(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Parameters(paramLabel = "HOST:PORT", description = "Its --address.") MonitorAddress monitor)
       throws IOException {
     cluster.client().addMonitor(monitor.toString());
@@ -61,7 +61,7 @@ public final class MonitorsCommand {
 
   @Command(description = "Take a monitor out. Several that run leave one at a time.")
   int remove(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Parameters(paramLabel = "HOST:PORT", description = "Its --address.") MonitorAddress monitor)
       throws IOException {
     ApiClient client = cluster.client();
@@ -83,7 +83,7 @@ public final class MonitorsCommand {
 
   @Command(description = "Give one monitor's place to another, in one step.")
   int replace(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Parameters(
               index = "0",
               paramLabel = "OLD",
@@ -101,7 +101,7 @@ public final class MonitorsCommand {
       description =
           "Stop waiting for monitors whose disks are lost for good. Reports that only they held are lost.")
   int recover(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Option(
               names = "--without",
               paramLabel = "HOST:PORT",

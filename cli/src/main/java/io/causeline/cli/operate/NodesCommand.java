@@ -1,6 +1,6 @@
 package io.causeline.cli.operate;
 
-import io.causeline.cli.cluster.ClusterOptions;
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import java.io.IOException;
@@ -16,7 +16,7 @@ public final class NodesCommand {
 
   @Command(description = "Declare that a silent node has stopped for good, which closes its gap.")
   int gone(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Parameters(paramLabel = "NAME", description = "The node, as status names it.") String name)
       throws IOException {
     cluster.client().nodeGone(name);
@@ -27,7 +27,7 @@ public final class NodesCommand {
   @Command(
       name = "all-back",
       description = "Declare that every JVM that ran through a restore has joined again, or ended.")
-  int allBack(@Mixin ClusterOptions cluster) throws IOException {
+  int allBack(@Mixin ChangeOptions cluster) throws IOException {
     cluster.client().allNodesAreBack();
     Out.line("The list of nodes is complete");
     return Exit.OK;

@@ -1,10 +1,10 @@
 package io.causeline.cli.operate;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import static java.util.Objects.requireNonNullElse;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.StorageUse;
-import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Size;
@@ -33,7 +33,7 @@ public final class RetentionCommand implements Callable<Integer> {
   private static final long DAY_SECONDS = 24 * HOUR_SECONDS;
   private static final String NONE = "none";
 
-  @Mixin ClusterOptions cluster;
+  @Mixin ChangeOptions cluster;
 
   @Option(
       names = "--reports",

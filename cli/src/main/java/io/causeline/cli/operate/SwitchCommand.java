@@ -1,8 +1,8 @@
 package io.causeline.cli.operate;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.Refusal;
 import io.causeline.api.Switch;
-import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import java.io.IOException;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 /** Switches checking off and on while the application runs. */
 public abstract class SwitchCommand implements Callable<Integer> {
-  @Mixin ClusterOptions cluster;
+  @Mixin ChangeOptions cluster;
 
   @Parameters(index = "0", paramLabel = "rule|node|fleet", description = "What to switch.")
   Switch.Scope scope;

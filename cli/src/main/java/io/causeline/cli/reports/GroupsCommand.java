@@ -1,6 +1,6 @@
 package io.causeline.cli.reports;
 
-import io.causeline.cli.cluster.ClusterOptions;
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import java.io.IOException;
@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -22,8 +21,6 @@ import picocli.CommandLine.TypeConversionException;
         "Silence a known bug, or hear if it comes back. 'reports --groups' lists the groups.",
     synopsisSubcommandLabel = "COMMAND")
 public final class GroupsCommand {
-  private static final String NOTE = "Such as a ticket's number.";
-
   /** Names a group. */
   static final class Group {
     @Parameters(paramLabel = "ID", description = "The group's id, or its first 6 digits or more.")
@@ -32,17 +29,16 @@ public final class GroupsCommand {
 
   @Command(name = "mute", description = "Store and count its new reports, but alert nobody.")
   int mute(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Mixin Group group,
       @Option(
               names = "--for",
               paramLabel = "TIME",
               converter = Seconds.class,
               description = "Such as 30m or 7d. Default: until it is resolved or reopened.")
-          long seconds,
-      @Option(names = "--note", paramLabel = "TEXT", description = NOTE) @Nullable String note)
+          long seconds)
       throws IOException {
-    String id = cluster.client().muteGroup(group.id, seconds, Objects.toString(note, ""));
+    String id = cluster.client().muteGroup(group.id, seconds, cluster.note);
     Out.line("Muted the group " + id + ". Its reports are still stored and counted");
     return Exit.OK;
   }
@@ -51,17 +47,16 @@ public final class GroupsCommand {
       name = "resolve",
       description = "Say that it is fixed. A later violation alerts as a regression.")
   int resolve(
-      @Mixin ClusterOptions cluster,
-      @Mixin Group group,
-      @Option(names = "--note", paramLabel = "TEXT", description = NOTE) @Nullable String note)
+      @Mixin ChangeOptions cluster,
+      @Mixin Group group)
       throws IOException {
-    String id = cluster.client().resolveGroup(group.id, Objects.toString(note, ""));
+    String id = cluster.client().resolveGroup(group.id, cluster.note);
     Out.line("Resolved the group " + id + ". It alerts if it comes back");
     return Exit.OK;
   }
 
   @Command(name = "reopen", aliases = "unmute", description = "Take back a mute or a resolve.")
-  int reopen(@Mixin ClusterOptions cluster, @Mixin Group group) throws IOException {
+  int reopen(@Mixin ChangeOptions cluster, @Mixin Group group) throws IOException {
     Out.line("Reopened the group " + cluster.client().reopenGroup(group.id));
     return Exit.OK;
   }

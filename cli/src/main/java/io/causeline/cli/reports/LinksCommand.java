@@ -1,5 +1,6 @@
 package io.causeline.cli.reports;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
@@ -25,7 +26,7 @@ public final class LinksCommand {
         "Any other, such as 'logs', is a template that each report fills in."
       })
   int set(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Parameters(paramLabel = "NAME", description = "'page', or a template's name.") String name,
       @Parameters(
               paramLabel = "URL",
@@ -60,7 +61,7 @@ public final class LinksCommand {
 
   @Command(name = "remove", description = "Forget one.")
   int remove(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Parameters(paramLabel = "NAME", description = "From 'links list'.") String name)
       throws IOException {
     cluster.client().removeLink(name);

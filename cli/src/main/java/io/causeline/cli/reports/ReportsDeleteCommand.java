@@ -1,8 +1,8 @@
 package io.causeline.cli.reports;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
-import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 final class ReportsDeleteCommand implements Callable<Integer> {
   private static final int BATCH = 1000;
 
-  @Mixin ClusterOptions cluster;
+  @Mixin ChangeOptions cluster;
   @Mixin SearchOptions selection;
 
   @Parameters(paramLabel = "ID", description = "The reports.")

@@ -1,5 +1,6 @@
 package io.causeline.cli.reports;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.WebhookInfo;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 public final class WebhooksCommand {
   @Command(name = "add", description = "Post to a URL what is stored, and all that comes.")
   int add(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Option(
               names = "--set",
               paramLabel = "NAME",
@@ -64,7 +65,7 @@ public final class WebhooksCommand {
 
   @Command(name = "remove", description = "Stop posting to one, and forget its URL.")
   int remove(
-      @Mixin ClusterOptions cluster,
+      @Mixin ChangeOptions cluster,
       @Parameters(paramLabel = "ID", description = "From 'webhooks list'.") String id)
       throws IOException {
     cluster.client().sets().removeWebhook(id);

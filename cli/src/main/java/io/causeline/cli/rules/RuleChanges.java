@@ -1,5 +1,6 @@
 package io.causeline.cli.rules;
 
+import io.causeline.rules.FieldsRead;
 import io.causeline.api.ApiClient;
 import io.causeline.api.SetFile;
 import io.causeline.api.Status;
@@ -36,6 +37,10 @@ final class RuleChanges {
     try {
       RuleSets installed = RuleSets.compile(texts);
       List<String> lines = between(installed.of(set), next.of(set), open);
+      List<String> reads = FieldsRead.added(texts, next);
+      if (!reads.isEmpty()) {
+        lines.add("Agents also read: " + String.join(", ", reads));
+      }
       addOtherSets(set, installed, next, lines);
       return lines;
     } catch (RuleException ofAnotherRelease) {

@@ -1,8 +1,8 @@
 package io.causeline.cli.rules;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
-import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Sighting;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
     name = "apply",
     description = "Install a rule file in place of one set's. Other sets stay.")
 final class RulesApplyCommand implements Callable<Integer> {
-  @Mixin ClusterOptions cluster;
+  @Mixin ChangeOptions cluster;
   @Mixin SetOption set;
   @Mixin SetOption.Restart restart;
   @Mixin ClasspathOption classpath;

@@ -1,7 +1,7 @@
 package io.causeline.cli.rules;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.ApiClient;
-import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.rules.RuleException;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 
 @Command(name = "clear", description = "Remove every rule of one set. Their reports stay.")
 final class RulesClearCommand implements Callable<Integer> {
-  @Mixin ClusterOptions cluster;
+  @Mixin ChangeOptions cluster;
   @Mixin SetOption set;
   @Mixin SetOption.Restart restart;
 

@@ -1,5 +1,6 @@
 package io.causeline.cli.rules;
 
+import io.causeline.cli.terminal.Text;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
@@ -28,10 +29,10 @@ final class RulesHistoryCommand implements Callable<Integer> {
       versions.forEach(Out::json);
       return Exit.OK;
     }
-    Table table = new Table("version", "applied", "rules");
+    Table table = new Table("version", "applied", "by", "rules");
     for (SetVersion it : versions) {
       String rules = it.rules().isEmpty() ? "(cleared)" : String.join(", ", it.rules());
-      table.row(it.version(), it.appliedAt().truncatedTo(ChronoUnit.SECONDS), rules);
+      table.row(it.version(), it.appliedAt().truncatedTo(ChronoUnit.SECONDS), Text.author(it.by(), it.via()), Text.change(rules, it.note(), it.reads()));
     }
     Out.lines(
         versions.isEmpty()

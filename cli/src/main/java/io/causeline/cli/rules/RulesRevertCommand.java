@@ -1,7 +1,7 @@
 package io.causeline.cli.rules;
 
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.ApiClient;
-import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.rules.RuleException;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "revert", description = "Install an earlier version of one set as its next.")
 final class RulesRevertCommand implements Callable<Integer> {
-  @Mixin ClusterOptions cluster;
+  @Mixin ChangeOptions cluster;
   @Mixin SetOption set;
   @Mixin SetOption.Restart restart;
 

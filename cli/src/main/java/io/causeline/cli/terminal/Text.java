@@ -1,5 +1,8 @@
 package io.causeline.cli.terminal;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -37,5 +40,17 @@ public final class Text {
   /** The same, but line breaks and tabs stay. */
   public static String safeLines(String text) {
     return escape(UNSAFE_IN_LINES, text.stripTrailing());
+  }
+
+  /** Who has made a change, and who has spoken for them. */
+  public static String author(@Nullable String name, @Nullable String via) {
+    return Objects.toString(name, "") + (via == null ? "" : " via " + via);
+  }
+
+  /** What a change was, with its note and with what it makes agents read. */
+  public static String change(String detail, @Nullable String note, @Nullable List<String> reads) {
+    String why = note == null ? "" : "  \"" + note + "\"";
+    boolean readsMore = reads != null && !reads.isEmpty();
+    return (detail + why + (readsMore ? "  now reads: " + String.join(", ", reads) : "")).strip();
   }
 }

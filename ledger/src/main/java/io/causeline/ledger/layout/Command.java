@@ -1,5 +1,7 @@
 package io.causeline.ledger.layout;
 
+import io.causeline.ledger.Revocation;
+import io.causeline.ledger.Author;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -64,6 +66,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.SetRoom.class),
   @JsonSubTypes.Type(Command.AddToCatalog.class),
   @JsonSubTypes.Type(Command.Change.class),
+  @JsonSubTypes.Type(Command.Noted.class),
+  @JsonSubTypes.Type(Command.Revoke.class),
   @JsonSubTypes.Type(Command.DeclareGone.class),
   @JsonSubTypes.Type(Command.NoteEnd.class),
   @JsonSubTypes.Type(Command.ExpectNode.class),
@@ -129,8 +133,17 @@ public sealed interface Command {
     }
   }
 
-  /** An operator's command, which {@code RecentChanges} may refuse. */
-  record Change(Basis basis, String subject, Command command) implements Command {}
+  /**
+   * An operator's command, which {@code RecentChanges} may refuse. It has no author before format
+   * 13.
+   */
+  record Change(Basis basis, String subject, Command command, @Nullable Author author)
+      implements Command {}
+
+  /** As {@code Ledger.note}. */
+  record Noted(Author author, String action, String detail) implements Command {}
+
+  record Revoke(List<Revocation> certificates) implements Command {}
 
   /** It holds only while the nodes are as given. */
   record DeclareGone(List<NodeState> silent, long since) implements Command {}

@@ -26,6 +26,7 @@ public final class Layout {
   public static final String LINKS = "links";
   public static final String RECENT_CHANGES = "recent-changes";
   public static final String DELETION_ROUNDS = "deletion-rounds";
+  public static final String AUDIT = "audit/";
   public static final String NODES = "node/";
   public static final String PEERS = "peer/";
 

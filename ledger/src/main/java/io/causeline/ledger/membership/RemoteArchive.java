@@ -43,6 +43,7 @@ public final class RemoteArchive implements StoredFindings {
     VERSIONS,
     SETS,
     REFUSED,
+    AUDIT,
     LEFT
   }
 
@@ -61,7 +62,8 @@ public final class RemoteArchive implements StoredFindings {
       @Nullable Report report,
       @Nullable Gap gap,
       @Nullable Written written,
-      @Nullable String id) {
+      @Nullable String id,
+      @Nullable AuditEntry entry) {
     static Item of(Change<?> change) {
       Object value = change.value();
       return new Item(
@@ -69,7 +71,8 @@ public final class RemoteArchive implements StoredFindings {
           value instanceof Report report ? report : null,
           value instanceof Gap gap ? gap : null,
           value instanceof Written written ? written : null,
-          value instanceof String id ? id : null);
+          value instanceof String id ? id : null,
+          value instanceof AuditEntry entry ? entry : null);
     }
 
     Record value() {
@@ -197,6 +200,11 @@ public final class RemoteArchive implements StoredFindings {
   }
 
   @Override
+  public List<AuditEntry> audit(@Nullable String set, long before, int limit) {
+    return ask(Kind.AUDIT, set, before, limit, null).items().stream().map(Item::entry).toList();
+  }
+
+  @Override
   public List<String> setsWithHistory() {
     return ask(Kind.SETS, null, 0, 0, null).sets();
   }
@@ -256,6 +264,11 @@ public final class RemoteArchive implements StoredFindings {
             List.of(), archive.suspects(search, asked.text(), asked.limit()), List.of(), null);
       }
       case REFUSED -> listing(archive.refusedBy(id, asked.sequence(), asked.limit()));
+      case AUDIT ->
+          listing(
+              archive.audit(asked.text(), asked.sequence(), asked.limit()).stream()
+                  .map(it -> new Change<>(0, it))
+                  .toList());
       case CATALOG -> new Answer(archive.catalog(), List.of(), List.of(), Map.of());
       case SETS -> new Answer(List.of(), List.of(), archive.setsWithHistory(), Map.of());
       case VERSIONS ->

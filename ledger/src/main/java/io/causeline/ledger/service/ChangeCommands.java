@@ -10,6 +10,9 @@ import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.ledger.layout.Command;
+import io.causeline.report.Gap;
+import io.causeline.ledger.store.Codec;
+import io.causeline.ledger.store.Command;
 import io.causeline.report.NodeState;
 import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
@@ -71,6 +74,17 @@ abstract class ChangeCommands implements Changes {
   @Override
   public CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since) {
     return make("gone " + name, new Command.DeclareGone(silent, since));
+  }
+
+  @Override
+  public CompletableFuture<Void> peerGone(String name, List<Gap> closed) {
+    return make("gone " + name, new Command.PeerGone(closed));
+  }
+
+  @Override
+  public CompletableFuture<Void> revoke(List<Revocation> certificates) {
+    String subject = "certificates " + Codec.digest(Codec.write(certificates));
+    return make(subject, new Command.Revoke(certificates));
   }
 
   @Override

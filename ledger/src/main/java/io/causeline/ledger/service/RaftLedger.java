@@ -23,6 +23,8 @@ import io.causeline.ledger.group.Position;
 import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.SubstituteGaps;
+import java.util.concurrent.ConcurrentHashMap;
+import io.causeline.ledger.membership.Membership;
 import io.causeline.ledger.membership.Observer;
 import io.causeline.ledger.membership.Removals;
 import io.causeline.ledger.membership.Supervisor;
@@ -117,6 +119,9 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   /** The latest state from the replica or the observer. It has every write that was answered. */
   private final AtomicReference<Store.Summary> latest = new AtomicReference<>();
+
+  /** They wait until this monitor is ready. */
+  private final Set<Command.Noted> notes = ConcurrentHashMap.newKeySet();
 
   private volatile long readyAtNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
@@ -243,12 +248,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> peerGone(List<Gap> closed) {
-    return CompletableFuture.allOf(
-        enqueue(Codec.write(new Command.PeerGone(closed)), Urgency.SOON));
-  }
-
-  @Override
   public CompletableFuture<NodeState> registerNode(
       String run,
       String name,
@@ -271,12 +270,17 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public Changes changes(Basis basis) {
+  public void note(Author author, String action, String detail) {
+    notes.add(new Command.Noted(author, action, detail));
+  }
+
+  @Override
+  public Changes changes(Basis basis, Author author) {
     return new ChangeCommands() {
       @Override
       CompletableFuture<Done> change(String subject, Command command) {
         return vet(command)
-            .thenCompose(sound -> write(new Command.Change(basis, subject, command), WRITE_MILLIS))
+            .thenCompose(sound -> write(new Command.Change(basis, subject, command, author), WRITE_MILLIS))
             .thenCompose(outcome -> removeIfReplacedDead(command, outcome))
             .thenCompose(RaftLedger.this::acknowledge);
       }
@@ -567,7 +571,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       for (String name : known.membership().leaving().keySet()) {
         long seen = known.lastChange();
         var basis = new Basis(ThreadLocalRandom.current().nextLong(), seen, seen);
-        var removal = new Command.Change(basis, "monitor " + name, new Command.Dismiss(name));
+        var removal = new Command.Change(basis, "monitor " + name, new Command.Dismiss(name), Author.MONITORS);
         var checks = new Removals(peers, supervisor::leader);
         CompletableFuture<?> next =
             checks
@@ -643,6 +647,10 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     if (problem == null) {
       readyAtNanos = System.nanoTime();
       tellRoom(voters);
+      for (Command.Noted noted : notes) {
+        notes.remove(noted);
+        var unused = enqueue(Codec.write(noted), Urgency.NOW);
+      }
     }
     String before = view().health().problem();
     if (!Objects.equals(problem, before)) {

@@ -1,6 +1,7 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.Codec;
+import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
@@ -194,6 +195,11 @@ final class ArchiveReader implements StoredFindings {
     List<String> names = new ArrayList<>();
     reading.ascend(Layout.SET_VERSIONS, "", (name, versions) -> names.add(name));
     return names;
+  }
+
+  @Override
+  public List<AuditEntry> audit(@Nullable String set, long before, int limit) {
+    return Audit.read(reading, set, before, limit);
   }
 
   @Override

@@ -110,6 +110,11 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   @Override
+  public List<AuditEntry> audit(@Nullable String set, long before, int limit) {
+    return query(archive -> archive.audit(set, before, limit));
+  }
+
+  @Override
   public LeftTriggers leftTriggers() {
     return query(StoredFindings::leftTriggers);
   }

@@ -254,6 +254,10 @@ record GroupMarks(List<Marked> all) {
     }
   }
 
+  static String ruleOf(String group, Database.Writing writing) {
+    return find(group, /* latest= */ true, writing).rule();
+  }
+
   private static StoredGroup find(String id, boolean latest, Database.Writing writing) {
     StoredGroup withReports = writing.get(Layout.GROUPS + id, StoredGroup.class);
     return withReports != null

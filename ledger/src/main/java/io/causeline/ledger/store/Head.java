@@ -147,6 +147,11 @@ public final class Head implements Cloneable {
   /** The page's address among the {@link StoredLinks}, for readers that cannot wait. */
   @Nullable String page;
 
+  long auditEntries;
+
+  /** When each revoked certificate expires, by its serial number. */
+  Map<String, Long> revoked = Map.of();
+
   Membership membership = Membership.NONE;
   List<String> workers = List.of();
 
@@ -270,6 +275,7 @@ public final class Head implements Cloneable {
         founding,
         skipped,
         agentNotes,
-        page);
+        page,
+        revoked.keySet());
   }
 }

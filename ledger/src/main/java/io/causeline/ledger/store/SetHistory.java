@@ -1,5 +1,7 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.Author;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.disk.Database;
@@ -43,6 +45,13 @@ public final class SetHistory {
       }
     }
     writing.put(Layout.setVersions(set), all.stream().map(it -> it.withText(null)).toList());
+  }
+
+  /** Says who has made the latest version. */
+  static void sign(Database.Writing writing, SetEdit edit, Author author) {
+    List<SetVersion> all = new ArrayList<>(list(writing, edit.set()));
+    all.add(all.remove(all.size() - 1).madeBy(author, edit.reads()));
+    writing.put(Layout.setVersions(edit.set()), all);
   }
 
   /** A file that an earlier format stored has no list yet, and comes with its text. */

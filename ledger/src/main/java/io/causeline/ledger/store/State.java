@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import java.util.function.LongSupplier;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Codec;
@@ -141,8 +142,13 @@ public final class State {
   private long execute(Command command, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
     if (command instanceof Command.Change change) {
+      LongSupplier effect = () -> execute(change.command(), writing);
       return RecentChanges.carryOut(
-          change, () -> execute(change.command(), writing), head, writing);
+          change, () -> OperatorsChange.carryOut(change, effect, this, writing), head, writing);
+    } else if (command instanceof Command.Noted noted) {
+      Audit.addOnce(noted, head, writing);
+    } else if (command instanceof Command.Revoke revoke) {
+      OperatorsChange.revoke(revoke.certificates(), head);
     } else if (command instanceof Command.Submit submit) {
       Findings findings = UnheardTime.withoutLostProgress(submit.findings(), head);
       Map<Integer, Judged> coverage = findings.coverageBeyond(head.checkedThrough::get);
@@ -310,12 +316,15 @@ public final class State {
     webhooks = next;
   }
 
+  int nextVersionOf(String set, Database.Source stored) {
+    return set.equals(NamedSet.DEFAULT)
+        ? rules.lastVersion() + 1
+        : SetHistory.nextVersion(stored, set);
+  }
+
   private void edit(SetEdit edit, GapWriter gaps, Database.Writing writing) {
     String set = edit.set();
-    int version =
-        set.equals(NamedSet.DEFAULT)
-            ? rules.lastVersion() + 1
-            : SetHistory.nextVersion(writing, set);
+    int version = nextVersionOf(set, writing);
     boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(head.entryFormat);
     RuleBook next = rules.apply(edit, version, head.time, head.entryFormat);
     if (keepsAlerts) {

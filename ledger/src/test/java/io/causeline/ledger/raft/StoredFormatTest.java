@@ -1,5 +1,8 @@
 package io.causeline.ledger.raft;
 
+import io.causeline.ledger.Basis;
+import io.causeline.ledger.AuditEntry;
+import io.causeline.ledger.Author;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -58,7 +61,8 @@ class StoredFormatTest {
         "format-8.zip",
         "format-9.zip",
         "format-10.zip",
-        "format-11.zip"
+        "format-11.zip",
+        "format-12.zip"
       })
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
@@ -96,6 +100,16 @@ class StoredFormatTest {
       assertThat(view.fleetOff()).isTrue();
       assertThat(view.cursors()).containsEntry("hook", 1L);
       assertRulesAreTheDefaultSet(ledger, /* hasHistory= */ !kept.matches("format-[1-5].zip"));
+
+      assertThat(ledger.archive().audit(null, Long.MAX_VALUE, 9)).isEmpty();
+      long seen = ledger.latestChange();
+      ledger.changes(new Basis(1, seen, seen), Author.MONITORS).applyRules("next", List.of()).get();
+      assertThat(ledger.archive().audit(null, Long.MAX_VALUE, 9))
+          .extracting(AuditEntry::number, AuditEntry::action)
+          .containsExactly(tuple(1L, "rules apply"));
+      assertThat(ledger.archive().versionsOf(NamedSet.DEFAULT, 0))
+          .extracting(SetVersion::by)
+          .containsExactly(null, null, Author.MONITORS.name());
     }
   }
 
@@ -121,7 +135,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-12")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-13")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -140,16 +154,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 12"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 13"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-13"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-14"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 13, from release 9.9");
+          .hasMessageContaining("has stored format 14, from release 9.9");
     }
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.ledger.Revocation;
+import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
@@ -160,7 +162,17 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public Changes changes(Basis basis) {
+  public void note(Author author, String action, String detail) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> revoke(List<Revocation> certificates) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Changes changes(Basis basis, Author author) {
     throw new UnsupportedOperationException();
   }
 
@@ -175,7 +187,7 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> peerGone(List<Gap> closed) {
+  public CompletableFuture<Void> peerGone(String name, List<Gap> closed) {
     throw new UnsupportedOperationException();
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.wire.protocol;
 
+import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +26,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -53,6 +53,9 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
 
   /** The name of the holder's key and certificates in {@link #keys()}. */
   public static final String OWN_ALIAS = "own";
+
+  /** A further {@code OU} of this and a set's name lets a reader change that set. */
+  public static final String ADMIN_OF = "admin of ";
 
   private static final Pattern PRIVATE_KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)");
 
@@ -131,19 +134,50 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
   }
 
   public static Access accessOf(X509Certificate certificate) throws SSLPeerUnverifiedException {
-    String subject = certificate.getSubjectX500Principal().getName();
-    try {
-      for (Rdn part : new LdapName(subject).getRdns()) {
-        for (Access access : Access.values()) {
-          if (part.getType().equals("OU") && part.getValue().equals(access.unit())) {
-            return access;
-          }
+    for (String unit : partsOf(certificate, "OU")) {
+      for (Access access : Access.values()) {
+        if (unit.equals(access.unit())) {
+          return access;
         }
       }
-    } catch (InvalidNameException e) {
-      throw new SSLPeerUnverifiedException("the certificate's subject is malformed: " + subject);
     }
-    throw new SSLPeerUnverifiedException("the certificate names no role: " + subject);
+    throw new SSLPeerUnverifiedException("the certificate names no role: " + subjectOf(certificate));
+  }
+
+  /** Its holder's name: the {@code CN}, or else the whole subject. */
+  public static String nameOf(X509Certificate certificate) throws SSLPeerUnverifiedException {
+    return partsOf(certificate, "CN").stream().findFirst().orElse(subjectOf(certificate));
+  }
+
+  /** The sets of rules that the holder of a reader's certificate may change. */
+  public static List<String> setsOf(X509Certificate certificate) throws SSLPeerUnverifiedException {
+    return partsOf(certificate, "OU").stream()
+        .filter(unit -> unit.startsWith(ADMIN_OF))
+        .map(unit -> unit.substring(ADMIN_OF.length()))
+        .sorted()
+        .toList();
+  }
+
+  public static String serialOf(X509Certificate certificate) {
+    return certificate.getSerialNumber().toString(16);
+  }
+
+  private static String subjectOf(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().getName();
+  }
+
+  private static List<String> partsOf(X509Certificate certificate, String type)
+      throws SSLPeerUnverifiedException {
+    try {
+      return new LdapName(subjectOf(certificate))
+          .getRdns().stream()
+              .filter(part -> part.getType().equals(type))
+              .map(part -> part.getValue().toString())
+              .toList();
+    } catch (InvalidNameException e) {
+      throw new SSLPeerUnverifiedException(
+          "the certificate's subject is malformed: " + subjectOf(certificate));
+    }
   }
 
   private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
@@ -153,7 +187,7 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     return store;
   }
 
-  private static Certificate[] certificates(Path file)
+  public static Certificate[] certificates(Path file)
       throws IOException, GeneralSecurityException {
     try (InputStream in = Files.newInputStream(file)) {
       var all = CertificateFactory.getInstance("X.509").generateCertificates(in);

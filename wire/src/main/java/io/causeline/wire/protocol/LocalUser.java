@@ -57,21 +57,22 @@ public final class LocalUser {
   /** The two ends of a connection that was accepted. */
   public record Accepted(InetSocketAddress client, InetSocketAddress server) {}
 
-  /** Throws unless a trusted user holds the client's end of a connection that was accepted. */
-  public static void requireClient(InetSocketAddress client, InetSocketAddress server)
+  /** Throws unless a trusted user holds the client's end of a connection that was accepted, and gives that user. */
+  public static long requireClient(InetSocketAddress client, InetSocketAddress server)
       throws IOException {
     Accepted connection = new Accepted(client, server);
-    requireClient(connection, usersOfClients(Set.of(connection)));
+    return requireClient(connection, usersOfClients(Set.of(connection)));
   }
 
   /** The same, given what {@link #usersOfClients} has found. */
-  public static void requireClient(Accepted connection, Map<Accepted, Long> users)
+  public static long requireClient(Accepted connection, Map<Accepted, Long> users)
       throws IOException {
     Long user = users.get(connection);
     if (user == null) {
       throw new SocketException("no process of this machine holds the client's end");
     }
     require(user, "the client");
+    return user;
   }
 
   /** The users that hold the clients' ends. Many connections take about as long as one. */

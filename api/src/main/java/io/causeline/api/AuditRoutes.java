@@ -1,0 +1,66 @@
+package io.causeline.api;
+
+import io.causeline.ledger.Changes;
+import io.causeline.ledger.Ledger;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+
+/** The paths for the record of changes, and for revoking certificates. */
+final class AuditRoutes {
+  private static final int USUAL_PAGE = 100;
+  private static final int PAGE_MOST = 500;
+
+  private final Ledger ledger;
+
+  AuditRoutes(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  void addTo(RoutesConfig routes, WriteRoutes writes) {
+    routes.before(this::refuseIfRevoked);
+    routes.get("/api/v1/audit", this::list);
+    writes.change(routes, "certificates/revoke", Requests.Revoke.class, AuditRoutes::revoke);
+  }
+
+  private void list(Context http) {
+    String set = Query.text(http, "set");
+    long before = Query.number("before", Query.text(http, "before"), Long.MAX_VALUE, 1, Long.MAX_VALUE);
+    http.json(
+        ledger
+            .archive()
+            .audit(
+                set == null ? null : SetFile.checkedName(set),
+                before,
+                Query.limit(http, USUAL_PAGE, PAGE_MOST)));
+  }
+
+  /** A connection can outlast its certificate, and so can one answer. */
+  private void refuseIfRevoked(Context http) {
+    Caller caller = Caller.of(http);
+    Runnable check =
+        () -> {
+          if (caller.expires().isBefore(Instant.now())) {
+            throw Refusal.forbidden("this certificate has expired");
+          } else if (caller.serial() != null
+              && ledger.unconfirmed().storage().revoked().contains(caller.serial())) {
+            throw Refusal.forbidden("this certificate has been revoked");
+          }
+        };
+    check.run();
+    Guard.checkWhileItLasts(http, check);
+  }
+
+  private static CompletableFuture<?> revoke(Context http, Requests.Revoke request, Changes to) {
+    for (var certificate : request.certificates()) {
+      Caller.checked("a name", certificate.name());
+      if (!certificate.serial().matches("0|[1-9a-f][0-9a-f]{0,63}")) {
+        throw Refusal.badInput("a serial number has lower-case hexadecimal digits, and no leading 0");
+      } else if (certificate.serial().equals(Caller.of(http).serial())) {
+        throw Refusal.badInput("a certificate cannot revoke itself; use another admin's");
+      }
+    }
+    return to.revoke(request.certificates());
+  }
+}

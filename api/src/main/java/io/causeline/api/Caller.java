@@ -1,0 +1,87 @@
+package io.causeline.api;
+
+import io.causeline.ledger.Author;
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
+import io.javalin.http.Context;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who holds the other end of a request.
+ *
+ * @param serial of their certificate; null without TLS
+ * @param sets the only sets that they may change; null if their role decides
+ */
+public record Caller(
+    String name, @Nullable String serial, Instant expires, @Nullable List<String> sets) {
+  private static final String ATTRIBUTE = "causeline.caller";
+  private static final int TEXT_CHARACTERS_MOST = 256;
+
+  static Caller of(X509Certificate certificate) throws SSLPeerUnverifiedException {
+    return new Caller(
+        Credentials.nameOf(certificate),
+        Credentials.serialOf(certificate),
+        certificate.getNotAfter().toInstant(),
+        Credentials.accessOf(certificate) == Access.READER ? Credentials.setsOf(certificate) : null);
+  }
+
+  /** Without credentials, only root and this process's own user get in. */
+  static Caller ofLocalUser(long id) {
+    return new Caller(id == 0 ? "root" : System.getProperty("user.name"), null, Instant.MAX, null);
+  }
+
+  public static Caller of(Context http) {
+    return Objects.requireNonNull(http.attribute(ATTRIBUTE));
+  }
+
+  void attachTo(Context http) {
+    http.attribute(ATTRIBUTE, this);
+  }
+
+  /**
+   * The author of the change that a request asks for. A caller may speak for someone else, but is
+   * then named beside them, and cannot give them a right that it lacks.
+   */
+  public static Author authorOf(Context http) {
+    Caller caller = of(http);
+    String person = text(http, Requests.FOR);
+    String granted = http.header(Requests.SETS);
+    List<String> sets =
+        granted == null
+            ? caller.sets
+            : Stream.of(granted.split(","))
+                .filter(set -> !set.isEmpty() && (caller.sets == null || caller.sets.contains(set)))
+                .toList();
+    return new Author(
+        person == null ? caller.name : person,
+        person == null ? null : caller.name,
+        caller.serial,
+        sets,
+        text(http, Requests.NOTE));
+  }
+
+  private static @Nullable String text(Context http, String header) {
+    String text;
+    try {
+      text = URLDecoder.decode(Objects.toString(http.header(header), ""), StandardCharsets.UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badInput("the header " + header + " is not percent-encoded");
+    }
+    return text.isBlank() ? null : checked(header.equals(Requests.NOTE) ? "a note" : "a name", text);
+  }
+
+  static String checked(String what, String text) {
+    if (text.length() > TEXT_CHARACTERS_MOST) {
+      throw Refusal.badInput(what + " has at most " + TEXT_CHARACTERS_MOST + " characters");
+    }
+    return text;
+  }
+}

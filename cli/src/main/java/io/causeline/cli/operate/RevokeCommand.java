@@ -1,0 +1,74 @@
+package io.causeline.cli.operate;
+
+import io.causeline.api.Refusal;
+import io.causeline.cli.cluster.ChangeOptions;
+import io.causeline.cli.terminal.Exit;
+import io.causeline.cli.terminal.Out;
+import io.causeline.cli.terminal.Text;
+import io.causeline.ledger.Revocation;
+import io.causeline.wire.protocol.Credentials;
+import io.causeline.wire.protocol.Credentials.Access;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "revoke", description = "Make the monitors refuse a person's or a tool's certificates.")
+public final class RevokeCommand implements Callable<Integer> {
+  @Mixin ChangeOptions cluster;
+
+  @Parameters(
+      paramLabel = "PATH",
+      description =
+          "A certificate, or a folder with some. All of a person's are in authority/issued/NAME.")
+  Path path;
+
+  @Override
+  public Integer call() throws IOException {
+    List<Revocation> certificates = new ArrayList<>();
+    for (Path file : files()) {
+      certificates.add(read(file));
+    }
+    if (certificates.isEmpty()) {
+      throw Refusal.badInput(path + " holds no certificate");
+    }
+    cluster.client().revoke(certificates);
+    certificates.forEach(it -> Out.line(Text.safe("Revoked " + it.serial() + " of " + it.name())));
+    return Exit.OK;
+  }
+
+  private List<Path> files() throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    try (Stream<Path> all = Files.list(path)) {
+      return all.filter(it -> it.getFileName().toString().matches("cert.*\\.pem")).sorted().toList();
+    }
+  }
+
+  private static Revocation read(Path file) throws IOException {
+    X509Certificate certificate;
+    try {
+      certificate = (X509Certificate) Credentials.certificates(file)[0];
+    } catch (GeneralSecurityException e) {
+      throw Refusal.badInput(file + " is no certificate");
+    }
+    Access role = Credentials.accessOf(certificate);
+    if (role == Access.AGENT || role == Access.MONITOR) {
+      throw Refusal.badInput(
+          "only a new authority shuts out an agent's or a monitor's certificate, as " + file + " is");
+    }
+    return new Revocation(
+        Credentials.serialOf(certificate),
+        Credentials.nameOf(certificate),
+        certificate.getNotAfter().toInstant());
+  }
+}
