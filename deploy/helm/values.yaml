@@ -6,7 +6,9 @@ secrets:
   monitor: causeline-monitor
   agent: causeline-agent # In each application's namespace.
   witness: causeline-witness
-  reader: causeline-reader # For the PodMonitor.
+  reader: causeline-reader # For the PodMonitor, and for a page on which nobody changes anything.
+  admin: causeline-admin # For a page with admins or sets.
+  oidc: causeline-oidc # No such folder: it holds the page's `client-secret`.
 
 monitors:
   # Later, follow a rise with `causeline monitors add`, and precede a fall with `monitors remove`.
@@ -34,6 +36,20 @@ witness:
   waitSeconds: 30
   # A patched container is a gap if its agent has not joined after this long.
   joinSeconds: 60
+
+# The page for a team, behind OpenID Connect. Point an ingress that ends TLS at the Service RELEASE-web.
+web:
+  publicUrl: ""
+  oidc:
+    issuer: ""
+    clientId: causeline
+    scopes: profile email
+    nameClaim: preferred_username
+    groupsClaim: groups
+    # The groups whose members may read, may change everything, and may change a set: {docks: [docks-team]}
+    readers: []
+    admins: []
+    sets: {}
 
 # A folder of each machine, such as /var/lib/causeline-spool, where records outlive a deleted pod.
 # It needs the privileged level of pod security, and the agents' secret in the release's namespace too.

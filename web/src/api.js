@@ -1,3 +1,5 @@
+import { followSignIn, person } from "./person.js";
+
 const TIMEOUT_MS = 15_000;
 export const STATUS_TIMEOUT_MS = 3_000;
 const PROBE_TIMEOUT_MS = 2_000;
@@ -17,13 +19,14 @@ export function logIn() {
 export async function getText(path, query = {}) {
   const token = localStorage.getItem(TOKEN);
   // The gateway needs the time to find a live monitor itself.
-  const patience = path === "status" && !token ? STATUS_TIMEOUT_MS : TIMEOUT_MS;
+  const patience = path === "status" && !token && !person ? STATUS_TIMEOUT_MS : TIMEOUT_MS;
   const response = await fetch(`api/v1/${path}?${new URLSearchParams(query)}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(patience),
   }).catch(() => {
     throw new Error("This monitor does not answer, so what you see may be out of date.");
   });
+  followSignIn(response);
   if (!response.ok) {
     throw new Error((await response.json()).error, { cause: response.status });
   }

@@ -3,6 +3,7 @@ import { get, learnMonitors, logIn, moveOn, STATUS_TIMEOUT_MS } from "./api.js";
 import { badge, note, patch, show } from "./dom.js";
 import { duration, idleness, millis, plural, safe } from "./format.js";
 import { catalogView } from "./views/catalog.js";
+import { changesView } from "./views/changes.js";
 import { clusterView } from "./views/cluster.js";
 import { alertedView } from "./views/context.js";
 import { coverageView } from "./views/coverage.js";
@@ -54,6 +55,9 @@ function route() {
   }
   if (screen === "rules") {
     return [screen, id ? setView(id, query.version) : setsView()];
+  }
+  if (screen === "changes") {
+    return [screen, changesView(query)];
   }
   if (screen === "catalog") {
     return [screen, catalogView()];

@@ -1,5 +1,6 @@
 import { badge, html, note } from "./dom.js";
 import { isOff, utc } from "./format.js";
+import { changeButton, mayChange } from "./person.js";
 
 /** @type {Record<string, [word: string, tone: "good" | "bad" | "plain", meaning: string]>} */
 const STATES = {
@@ -20,7 +21,18 @@ export function groupMark({ id, mark }) {
     state && badge(state[0], state[1]),
     mark?.until && html("span", {}, `until ${utc(mark.until)}`),
     mark?.note && html("span", {}, mark.note),
+    ...(mayChange() ? markButtons(id, !!mark) : []),
   );
+}
+
+/** @param {string} id @param {boolean} isMarked */
+function markButtons(id, isMarked) {
+  return isMarked
+    ? [changeButton("Reopen", `groups/${id}/reopen`, {})]
+    : [
+        changeButton("Mute", `groups/${id}/mute`, { seconds: 0, note: "" }),
+        changeButton("Resolve", `groups/${id}/resolve`, { note: "" }),
+      ];
 }
 
 /** The same as {@link triage} in a word, for a list. @param {Violation} report */

@@ -31,11 +31,7 @@ export class Cluster {
   async open() {
     this.undo.push(() => this.run("down"));
     await this.run("up", "--monitors=3", "--memory=384m", "--tls", ...PORT);
-    const gateway = spawn(COMMAND, ["web", "--port=0", "--dir", this.dir], {
-      stdio: ["ignore", "pipe", "inherit"],
-    });
-    this.undo.push(() => gateway.kill());
-    const line = await createInterface(gateway.stdout)[Symbol.asyncIterator]().next();
+    const line = await this.serve("--port=0");
     const browser = await chromium.launch({
       executablePath:
         process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
@@ -43,8 +39,17 @@ export class Cluster {
     this.undo.push(() => browser.close());
     this.browser = browser;
     const page = await browser.newPage({ viewport: { width: 1500, height: 900 } });
-    await page.goto(line.value.replace("Open ", ""));
+    await page.goto(line.replace("Open ", ""));
     return page;
+  }
+
+  /** Runs `causeline web`, and gives its first line. @param {string[]} options @returns {Promise<string>} */
+  async serve(...options) {
+    const gateway = spawn(COMMAND, ["web", ...options, "--dir", this.dir], {
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    this.undo.push(() => gateway.kill());
+    return (await createInterface(gateway.stdout)[Symbol.asyncIterator]().next()).value;
   }
 
   /** A page that each monitor will serve itself, as to a browser that holds a certificate. @param {string[]} origins */

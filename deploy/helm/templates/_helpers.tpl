@@ -20,3 +20,17 @@
 {{- end }}
 
 {{- define "causeline.fullName" }}{{ .Release.Namespace }}/{{ .Release.Name }}{{ end }}
+
+{{- define "causeline.oidc" -}}
+issuer = {{ required "web.publicUrl needs web.oidc.issuer" .issuer }}
+client-id = {{ .clientId }}
+client-secret-file = client-secret
+scopes = {{ .scopes }}
+name-claim = {{ .nameClaim }}
+groups-claim = {{ .groupsClaim }}
+readers = {{ join ", " .readers }}
+admins = {{ join ", " .admins }}
+{{- range $set, $groups := .sets }}
+set.{{ $set }} = {{ join ", " $groups }}
+{{- end }}
+{{ end }}

@@ -1,12 +1,14 @@
 import { get } from "../api.js";
 import { badge, facts, html, note, part, section, table } from "../dom.js";
-import { count, reportsAddress, utc } from "../format.js";
+import { count, isOff, reportsAddress, utc } from "../format.js";
 import { countsNote, offBadge } from "../marks.js";
+import { changeButton, mayChange } from "../person.js";
+import { author, described } from "./changes.js";
 
 /**
  * @typedef {{name: string, labels: Record<string, string>, shadow: boolean}} SetRule
  * @typedef {{name: string, version: number, appliedAt: string, rules: SetRule[], text: string}} RuleSet
- * @typedef {{version: number, appliedAt: string, rules: string[]}} SetVersion
+ * @typedef {import("./changes.js").Signed & {version: number, appliedAt: string, rules: string[]}} SetVersion
  * @typedef {{id: string, host: string, set?: string}} Webhook
  */
 
@@ -53,6 +55,7 @@ function drawSets({ sets, webhooks, off, violated }) {
           html("a", { href: reportsAddress({ rule: rule.name }) }, rule.name),
           rule.shadow && badge("Shadow", "plain"),
           offBadge(off, "rule", rule.name),
+          mayChange(set.name) && switchButton(rule.name, isOff(off, "rule", rule.name)),
         ),
         html("span", { class: "list" }, ...Object.entries(rule.labels).map(label)),
         count(violated[rule.name] ?? 0),
@@ -77,6 +80,11 @@ function drawSets({ sets, webhooks, off, violated }) {
     ...installed,
     cleared.length > 0 && section("Cleared sets", html("div", { class: "list" }, ...cleared)),
   ];
+}
+
+/** @param {string} name @param {boolean} on */
+function switchButton(name, on) {
+  return changeButton(on ? "Switch on" : "Switch off", "switches", { scope: "rule", name, on });
 }
 
 /** A runbook's address is a link. @param {[string, string]} entry */
@@ -118,7 +126,8 @@ function drawHistory({ set, versions, version, text }) {
         each === latest && badge("Installed", "good"),
       ),
       utc(each.appliedAt),
-      each.rules.join(", ") || "None",
+      author(each),
+      described(each.rules.join(", ") || "None", each),
     ]);
   return [
     section(
@@ -130,6 +139,6 @@ function drawHistory({ set, versions, version, text }) {
         ),
       text ? html("pre", {}, text) : note("It has no rules."),
     ),
-    section("History", table(["Version", "Applied", "Rules"], rows)),
+    section("History", table(["Version", "Applied", "By", "Rules"], rows)),
   ];
 }

@@ -92,7 +92,7 @@ public final class ApiClient {
 
   /** The latest changes before the one with this number, latest first; with a set, only its own. */
   public List<AuditEntry> audit(@Nullable String set, long before, int limit) {
-    String query = "?before=" + before + "&limit=" + limit + Query.parameter("set", set);
+    String query = "?limit=" + limit + Query.parameter("set", set) + Query.parameter("before", before == Long.MAX_VALUE ? null : before);
     return List.of(read("/api/v1/audit" + query, AuditEntry[].class));
   }
 

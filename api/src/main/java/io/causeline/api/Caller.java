@@ -68,6 +68,10 @@ public record Caller(
         text(http, Requests.NOTE));
   }
 
+  public static String noteOf(Context http) {
+    return Objects.toString(text(http, Requests.NOTE), "");
+  }
+
   private static @Nullable String text(Context http, String header) {
     String text;
     try {

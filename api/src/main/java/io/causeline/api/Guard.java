@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import java.util.function.Predicate;
 import io.causeline.ledger.security.Recheck;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
@@ -49,7 +50,7 @@ public final class Guard implements Handler {
     this.tls = tls;
   }
 
-  static boolean isLoopback(String host) {
+  public static boolean isLoopback(String host) {
     return LOOPBACK.matcher(host).matches();
   }
 
@@ -70,23 +71,40 @@ public final class Guard implements Handler {
     http.attribute(FURTHER_CHECK, check);
   }
 
-  @Override
-  public void handle(Context http) {
-    http.header("Content-Security-Policy", CONTENT_POLICY + String.join(" ", otherPages.get()));
+  /** All that holds behind a proxy, where each path asks for itself who has signed in. */
+  public static void ofPublicAddress(Context http, String ownOrigin) {
+    addHeaders(http, List.of());
+    http.header("Cache-Control", "no-store");
+    checkSite(http, ownOrigin::equals);
+  }
+
+  private static void addHeaders(Context http, List<String> otherPages) {
+    http.header("Content-Security-Policy", CONTENT_POLICY + String.join(" ", otherPages));
     http.header("X-Content-Type-Options", "nosniff");
     http.header("Cross-Origin-Resource-Policy", "same-origin");
     http.header("Referrer-Policy", "no-referrer");
-    boolean changes = !Set.of(HandlerType.GET, HandlerType.HEAD).contains(http.method());
+  }
+
+  private static boolean changes(Context http) {
+    return !Set.of(HandlerType.GET, HandlerType.HEAD).contains(http.method());
+  }
+
+  @Override
+  public void handle(Context http) {
+    addHeaders(http, otherPages.get());
     if (tls != null) {
-      checkRole(roleOf(http, tls), http, changes && !http.path().equals(StudiesClient.TRY));
+      checkRole(roleOf(http, tls), http);
     } else {
       checkUser(http);
       checkHost(http);
     }
-    checkSite(http, changes);
+    if (changes(http) && List.of().equals(Caller.authorOf(http).sets())) {
+      throw Refusal.forbidden(Caller.authorOf(http).name() + " is a reader, and cannot change anything");
+    }
+    checkSite(http, origin -> origin.replaceFirst("^https?://", "").equals(http.host()));
   }
 
-  private static void checkRole(Access role, Context http, boolean changes) {
+  private static void checkRole(Access role, Context http) {
     if (role == Access.AGENT) {
       throw Refusal.forbidden("an agent's credential cannot use the API; use a reader's");
     }
@@ -95,7 +113,7 @@ public final class Guard implements Handler {
         throw Refusal.forbidden(
             "a witness's credential can only read the status, and announce and end nodes");
       }
-    } else if (changes && role != Access.ADMIN && !isFounding(role, http) && !ownsSets(http)) {
+    } else if (changes(http) && !http.path().equals(StudiesClient.TRY) && role != Access.ADMIN && !isFounding(role, http) && !ownsSets(http)) {
       throw Refusal.forbidden(
           "a " + role.unit() + "'s credential cannot change anything; use an admin's");
     }
@@ -153,12 +171,12 @@ public final class Guard implements Handler {
   }
 
   /** A browser lends its place on loopback, or its certificate, to any site that it shows. */
-  private static void checkSite(Context http, boolean changes) {
+  private static void checkSite(Context http, Predicate<String> isOwn) {
     String origin = http.header("Origin");
-    if (origin != null && !origin.replaceFirst("^https?://", "").equals(http.host())) {
+    if (origin != null && !isOwn.test(origin)) {
       throw Refusal.forbidden("requests from other sites are refused");
     }
-    if (changes && !http.isJson()) {
+    if (changes(http) && !http.isJson()) {
       throw new Refusal(415, "a change needs the header Content-Type: application/json");
     }
   }

@@ -16,6 +16,11 @@ public final class Refusal extends RuntimeException {
     return new Refusal(400, cause);
   }
 
+  /** Nobody has vouched for the sender. */
+  public static Refusal unauthenticated(String cause) {
+    return new Refusal(401, cause);
+  }
+
   public static Refusal forbidden(String cause) {
     return new Refusal(403, cause);
   }

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,7 +93,7 @@ class LateRequestTest {
       for (Connection client : List.of(one, one, other, one, other)) {
         on = !on;
         String basis = Long.toString(monitor.ledger().latestChange());
-        var change = new Connection.Post(new Requests.SetSwitch(Switch.Scope.FLEET, "", on), basis);
+        var change = new Connection.Post(new Requests.SetSwitch(Switch.Scope.FLEET, "", on), basis, Map.of());
         client.ask(at, "/api/v1/switches", change, Duration.ofMinutes(1));
         assertThat(monitor.ledger().view().fleetOff()).isEqualTo(!on);
       }
@@ -140,7 +141,7 @@ class LateRequestTest {
     Connection.Post post =
         http.getRequestMethod().equals("GET")
             ? null
-            : new Connection.Post(Json.MAPPER.readTree(http.getRequestBody()), basis);
+            : new Connection.Post(Json.MAPPER.readTree(http.getRequestBody()), basis, Map.of());
     byte[] answer =
         new Connection(List.of(monitor.getAuthority()), null)
             .ask(monitor, http.getRequestURI().getPath(), post, Duration.ofMinutes(1));

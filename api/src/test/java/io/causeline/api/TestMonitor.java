@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.causeline.api.server.ApiServer;
+import io.causeline.report.NodeState;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
@@ -49,19 +50,24 @@ public final class TestMonitor implements Backend, AutoCloseable {
 
   /** With other founders, which never run, it stays at its start. */
   public TestMonitor(Path dir, String... otherFounders) throws Exception {
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      self = member("127.0.0.1:" + free.getLocalPort());
-    }
-    List<Member> founders =
-        Stream.concat(Stream.of(self), Stream.of(otherFounders).map(this::member)).toList();
-    ledger =
-        RaftLedger.open(
-            new LedgerConfig(
-                dir, self, founders, null, () -> Times.micros(Instant.now()) + aheadMicros));
+    this(dir, List.of(otherFounders));
     ledger.allowFounding();
     while (otherFounders.length == 0 && !ledger.view().health().ready()) {
       Thread.sleep(20);
     }
+  }
+
+  /** It waits to be told that it may found a cluster. */
+  TestMonitor(Path dir, List<String> otherFounders) throws Exception {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      self = member("127.0.0.1:" + free.getLocalPort());
+    }
+    List<Member> founders =
+        Stream.concat(Stream.of(self), otherFounders.stream().map(this::member)).toList();
+    ledger =
+        RaftLedger.open(
+            new LedgerConfig(
+                dir, self, founders, null, () -> Times.micros(Instant.now()) + aheadMicros));
   }
 
   public ApiServer serve(URI... webhooks) {
@@ -163,7 +169,11 @@ public final class TestMonitor implements Backend, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> nodeGone(String name, Changes changes) {
-    throw Refusal.notFound("no node has the name " + name);
+    List<NodeState> runs = ledger.view().roster().stream().filter(it -> it.name().equals(name)).toList();
+    if (runs.isEmpty()) {
+      throw Refusal.notFound("no node has the name " + name);
+    }
+    return changes.declareGone(name, runs, ledger.view().rosterTime());
   }
 
   @Override

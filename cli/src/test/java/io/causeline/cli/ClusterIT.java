@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import java.time.Instant;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -150,6 +152,31 @@ class ClusterIT {
     assertThatThrownBy(() -> cluster.client().applyRules("empty.rules", "# nothing yet"))
         .hasMessageContaining("holds no rule");
     assertThat(cluster.client().rules().version()).isEqualTo(version);
+  }
+
+  @Test
+  @Order(3)
+  void aPersonChangesOnlyTheirSetUnderTheirNameUntilTheyAreRevoked() throws Exception {
+    Packaged.run("credentials", dir.resolve("credentials"), "--person=Zoe O'Neil", "--set=yard")
+        .succeeded();
+    Path own = role("people/Zoe O'Neil");
+    ApiClient zoe = Clients.of(cluster.monitors(), own).noting("FRT-1");
+    assertThat(Credentials.load(own).chain()[0].getNotAfter())
+        .isBefore(Instant.now().plus(Duration.ofDays(8)));
+
+    zoe.sets().apply("yard", "f", "rule yard { never any sends Weighed(tare: t) }", false);
+    assertThatThrownBy(zoe::clearRules).hasMessageContaining("may change only the set yard");
+    assertThatThrownBy(() -> zoe.speakingFor("root", List.of("default")).clearRules())
+        .hasMessageContaining("cannot change");
+    zoe.sets().clear("yard", false);
+    causeline("revoke", role("authority/issued/Zoe O'Neil"), "--note=left").succeeded();
+
+    assertThatThrownBy(zoe::reports).hasMessageContaining("revoked");
+    assertThat(causeline("audit", "--limit=3").succeeded().lines().skip(1))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("Zoe O'Neil", "\"FRT-1\"  now reads: Weighed.tare"),
+            line -> assertThat(line).contains("rules clear  yard"),
+            line -> assertThat(line).contains("causeline-admin", "revoke", "O'Neil (", "left"));
   }
 
   @Test

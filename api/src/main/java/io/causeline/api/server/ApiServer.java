@@ -5,6 +5,8 @@ import io.causeline.api.Backend;
 import io.causeline.api.PageAddress;
 import io.causeline.api.Refusal;
 import io.causeline.api.webhook.Webhooks;
+import java.util.List;
+import io.javalin.http.HandlerType;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.javalin.Javalin;
 import java.io.IOException;
@@ -34,7 +36,7 @@ public final class ApiServer implements AutoCloseable {
         WebServer.start(
             config.listen(),
             credentials,
-            pages::origins,
+            new Guard(config.listen().getHostString(), credentials, pages::origins),
             routes -> {
               routes.beforeMatched(KnownParameters.ROOT + "*", KnownParameters::require);
               ReadRoutes reads = new ReadRoutes(backend, pages);
@@ -65,5 +67,14 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     webhooks.close();
     server.stop();
+  }
+
+  /** The paths that take a POST, for the test that each is in the record of changes. */
+  List<String> postedPaths() {
+    return server.unsafe.internalRouter.allHttpHandlers().stream()
+        .map(it -> it.endpoint)
+        .filter(it -> it.method.isHttpMethod() && !it.method.equals(HandlerType.GET) && !it.method.equals(HandlerType.HEAD))
+        .map(it -> it.path)
+        .toList();
   }
 }

@@ -31,7 +31,7 @@ public final class WebGateway implements AutoCloseable {
         WebServer.start(
             listen,
             null,
-            List::of,
+            new Guard(listen.getHostString(), null, List::of),
             routes -> {
               routes.get("/api/v1/*", http -> relay(http, cluster));
               routes.post(StudiesClient.TRY, http -> relay(http, cluster));
@@ -40,14 +40,22 @@ public final class WebGateway implements AutoCloseable {
 
   private void relay(Context http, ApiClient cluster) throws IOException {
     checkToken(http);
+    passQuestion(http, cluster);
+  }
+
+  /** Relays a request that changes nothing. */
+  static void passQuestion(Context http, ApiClient cluster) throws IOException {
+    if (http.method().equals(HandlerType.POST)) {
+      http.json(cluster.ask(pathOf(http), WriteRoutes.body(http, Requests.ApplyRules.class)));
+    } else {
+      http.contentType("application/json").result(cluster.relay(pathOf(http)));
+    }
+  }
+
+  static String pathOf(Context http) {
     String query = http.queryString() == null ? "" : "?" + http.queryString();
     try {
-      String path = new URI(http.path() + query).toASCIIString();
-      if (http.method().equals(HandlerType.POST)) {
-        http.json(cluster.ask(path, WriteRoutes.body(http, Requests.ApplyRules.class)));
-      } else {
-        http.contentType("application/json").result(cluster.relay(path));
-      }
+      return new URI(http.path() + query).toASCIIString();
     } catch (URISyntaxException e) {
       throw Refusal.badInput("the address is not percent-encoded: " + e.getReason());
     }

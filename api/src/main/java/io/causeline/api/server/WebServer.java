@@ -3,6 +3,7 @@ package io.causeline.api.server;
 import io.causeline.api.Guard;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
+import io.javalin.http.Handler;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.UnavailableException;
@@ -50,7 +51,7 @@ public final class WebServer {
   public static Javalin start(
       InetSocketAddress listen,
       @Nullable RenewedCredentials credentials,
-      Supplier<List<String>> otherPages,
+      Handler guard,
       Consumer<RoutesConfig> paths) {
     try {
       return Javalin.create(
@@ -64,7 +65,7 @@ public final class WebServer {
                 setup.jetty.modifyServer(jetty -> jetty.setErrorHandler(WebServer::answerUnread));
                 setup.jetty.addConnector(
                     (jetty, http) -> connector(jetty, http, listen, credentials));
-                setup.routes.before(new Guard(listen.getHostString(), credentials, otherPages));
+                setup.routes.before(guard);
                 answerFailures(setup.routes);
                 paths.accept(setup.routes);
               })

@@ -1,5 +1,15 @@
 package io.causeline.cli.reports;
 
+import io.causeline.wire.protocol.Credentials.Access;
+import io.causeline.cli.cluster.RoleFolder;
+import io.causeline.api.signin.OidcSettings;
+import io.causeline.api.TeamGateway;
+import java.time.InstantSource;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.server.WebGateway;
@@ -15,12 +25,35 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "web",
-    description = "Serve a cluster's web page to this machine's browser, using your credentials.")
+    description = "Serve a cluster's web page to this machine's browser, or with --oidc to a team.")
 public final class WebCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
 
-  @Option(names = "--port", paramLabel = "P", description = "The loopback port. Default: 7399.")
+  @Option(names = "--port", paramLabel = "P", description = "Default: 7399.")
   int port = 7399;
+
+  @ArgGroup(exclusive = false)
+  @Nullable Team team;
+
+  /** Without all of these, it serves only loopback. */
+  static final class Team {
+    @Option(
+        names = "--oidc",
+        required = true,
+        paramLabel = "FILE",
+        description = "Sign people in with this OpenID Connect provider.")
+    Path settings;
+
+    @Option(
+        names = "--public-url",
+        required = true,
+        paramLabel = "URL",
+        description = "Where people reach it, through a proxy that ends TLS.")
+    String publicUrl;
+
+    @Option(names = "--bind", paramLabel = "ADDRESS", description = "Default: loopback.")
+    InetAddress bind = InetAddress.getLoopbackAddress();
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -28,9 +61,27 @@ public final class WebCommand implements Callable<Integer> {
       throw Refusal.badInput("--port must be from 0 to 65535");
     }
     ApiClient client = cluster.client();
+    if (team != null) {
+      return serve(team, client);
+    }
     client.status();
     try (WebGateway gateway = new WebGateway(client, port)) {
       Out.line("Open " + gateway.loginAddress());
+      new CountDownLatch(1).await();
+    }
+    return Exit.OK;
+  }
+
+  private int serve(Team team, ApiClient client) throws IOException, InterruptedException {
+    OidcSettings settings = OidcSettings.read(team.settings);
+    if (settings.letsAnyoneChange()
+        && cluster.credentials != null
+        && RoleFolder.load(cluster.credentials).access() != Access.ADMIN) {
+      throw Refusal.badInput(team.settings + " names admins, so web needs an admin's credentials");
+    }
+    var listen = new InetSocketAddress(team.bind, port);
+    try (var gateway = new TeamGateway(client, listen, team.publicUrl, settings, InstantSource.system())) {
+      Out.line("Serving " + team.publicUrl + " on port " + gateway.port());
       new CountDownLatch(1).await();
     }
     return Exit.OK;

@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.Author;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,23 +33,23 @@ class LateChangeTest {
       cluster.clock = now::get;
       Ledger ledger = cluster.startAll().get(0);
       long read = ledger.latestChange();
-      Changes first = ledger.changes(new Basis(1, read, read));
+      Changes first = ledger.changes(new Basis(1, read, read), Author.MONITORS);
       first.switchFleet(false).get();
 
       // It was sent side by side with the first, which no client can have heard of yet.
-      ledger.changes(new Basis(2, read, read)).switchNode("a", false).get();
-      assertThatThrownBy(() -> ledger.changes(new Basis(3, read, read)).switchFleet(true).get())
+      ledger.changes(new Basis(2, read, read), Author.MONITORS).switchNode("a", false).get();
+      assertThatThrownBy(() -> ledger.changes(new Basis(3, read, read), Author.MONITORS).switchFleet(true).get())
           .hasCauseInstanceOf(OvertakenException.class);
       now.addAndGet(1_000_000);
       assertThatThrownBy(
-              () -> ledger.changes(new Basis(4, read, read)).switchNode("b", false).get())
+              () -> ledger.changes(new Basis(4, read, read), Author.MONITORS).switchNode("b", false).get())
           .hasCauseInstanceOf(UnavailableException.class);
-      ledger.changes(new Basis(4, read, ledger.latestChange())).switchNode("c", false).get();
+      ledger.changes(new Basis(4, read, ledger.latestChange()), Author.MONITORS).switchNode("c", false).get();
       assertThat(ledger.view().nodesOff()).containsOnly("a", "c");
       assertThat(ledger.view().fleetOff()).isTrue();
 
       long known = ledger.latestChange();
-      ledger.changes(new Basis(5, known, known)).switchFleet(true).get();
+      ledger.changes(new Basis(5, known, known), Author.MONITORS).switchFleet(true).get();
       first.switchFleet(false).get();
       assertThat(ledger.view().fleetOff()).as("the repeat changes nothing").isFalse();
     }
@@ -66,7 +67,7 @@ class LateChangeTest {
       cluster.recover(0, "may have been lost");
       cluster.awaitReady();
 
-      Changes late = cluster.get(0).changes(new Basis(1, read, cluster.get(0).latestChange()));
+      Changes late = cluster.get(0).changes(new Basis(1, read, cluster.get(0).latestChange()), Author.MONITORS);
 
       assertThatThrownBy(() -> late.switchFleet(false).get())
           .hasCauseInstanceOf(OvertakenException.class);
