@@ -5,9 +5,11 @@ Then it runs those pods' commands, until the witness has ended the node of a pat
 """
 
 import collections
+import http.server
 import json
 import signal
 import sys
+import threading
 from pathlib import Path
 
 sys.dont_write_bytecode = True
@@ -240,6 +242,39 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
     )
 
 
+def check_web(places: dict[str, str]) -> None:
+    """The provider only publishes its settings. The page's own tests sign in with a real one."""
+    port = run.port(8)
+    issuer = f"http://127.0.0.1:{port + 1}"
+    ends = {it: issuer + "/" + it for it in ("authorization_endpoint", "token_endpoint", "jwks_uri")}
+    settings = json.dumps({"issuer": issuer, "subject_types_supported": ["public"]} | ends).encode()
+
+    class Provider(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + settings)
+
+    provider = http.server.HTTPServer(("127.0.0.1", port + 1), Provider)
+    threading.Thread(target=provider.serve_forever, daemon=True).start()
+    secret = "-n watch create secret generic".split()
+    server.kubectl(*secret, "causeline-admin", f"--from-file={run.keys / 'admin'}")
+    server.kubectl(*secret, "causeline-oidc", "--from-literal=client-secret=s")
+    values = f"web.publicUrl=https://causeline.example,web.oidc.issuer={issuer}"
+    helm("upgrade", "--set", values + ",web.oidc.sets.docks={docks-team}")
+    expect_soon("the page has a pod", lambda: len(pods("causeline-web")), 1)
+    (pod,) = pods("causeline-web")
+    pod["spec"]["containers"][0]["args"].append(f"--port={port}")
+    start(pod, places)
+
+    def answer(path: str) -> str:
+        shown = ["-w", "%{http_code} %{redirect_url}", "-o", "/dev/null"]
+        return execute("curl", "-s", *shown, f"127.0.0.1:{port}{path}", check=False).stdout
+
+    probe = pod["spec"]["containers"][0]["readinessProbe"]["httpGet"]["path"]
+    expect_soon("it becomes ready", lambda: answer(probe), "200 ")
+    expect("it shows nothing to a stranger", answer("/api/v1/reports"), "401 ")
+    expect("it sends them to sign in", answer("/auth/login").startswith(f"302 {issuer}"), True)
+
+
 def check_host_spool(places: dict[str, str]) -> None:
     """A JVM that reaches no monitor is killed, and its pod is deleted."""
     server.kubectl("label", "namespace", "watch", "pod-security.kubernetes.io/enforce-")
@@ -290,5 +325,6 @@ with Cluster(5, "") as run:
     check_rights()
     addresses = start_monitors()
     check_agent_and_witness(addresses)
+    check_web(addresses)
     check_host_spool(addresses)
     check_upgrade_and_removal()

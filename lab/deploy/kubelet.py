@@ -22,6 +22,17 @@ def field(pod: Json, container: Json, source: Json) -> str:
     return str(int(container["resources"][kind][resource].removesuffix("Gi")) << 30)
 
 
+def files(server: ApiServer, namespace: str, source: Json) -> dict[str, bytes]:
+    if "secret" in source:
+        name = source["secret"].get("secretName") or source["secret"]["name"]
+        data = server.call("GET", f"namespaces/{namespace}/secrets/{name}")["data"]
+        return {file: base64.b64decode(content) for file, content in data.items()}
+    if "configMap" in source:
+        found = server.call("GET", f"namespaces/{namespace}/configmaps/{source['configMap']['name']}")
+        return {file: text.encode() for file, text in found["data"].items()}
+    return {}
+
+
 def mount(server: ApiServer, pod: Json, name: str) -> str:
     """A folder for the volume, with its secret's files."""
     (volume,) = [it for it in pod["spec"]["volumes"] if it["name"] == name]
@@ -29,10 +40,10 @@ def mount(server: ApiServer, pod: Json, name: str) -> str:
     if "hostPath" in volume:
         folder = server.run.work / ("machine" + volume["hostPath"]["path"])
     folder.mkdir(parents=True, exist_ok=True)
-    if "secret" in volume and not any(folder.iterdir()):
-        path = f"namespaces/{pod['metadata']['namespace']}/secrets/{volume['secret']['secretName']}"
-        for file, content in server.call("GET", path)["data"].items():
-            (folder / file).write_bytes(base64.b64decode(content))
+    if not any(folder.iterdir()):
+        for source in volume.get("projected", {"sources": [volume]})["sources"]:
+            for file, content in files(server, pod["metadata"]["namespace"], source).items():
+                (folder / file).write_bytes(content)
     return str(folder)
 
 

@@ -566,7 +566,7 @@ public final class ApiClient {
   }
 
   /** Each attempt says what it has read, so that none can undo a later change if it is delayed. */
-  byte[] write(String path, Object body) {
+  public byte[] write(String path, Object body) {
     long id = ThreadLocalRandom.current().nextLong();
     long began = number(connection.call(BASIS, null, READ_TIMEOUT, PATIENCE));
     return connection.retrying(

@@ -82,7 +82,7 @@ public record Caller(
     return text.isBlank() ? null : checked(header.equals(Requests.NOTE) ? "a note" : "a name", text);
   }
 
-  static String checked(String what, String text) {
+  public static String checked(String what, String text) {
     if (text.length() > TEXT_CHARACTERS_MOST) {
       throw Refusal.badInput(what + " has at most " + TEXT_CHARACTERS_MOST + " characters");
     }

@@ -67,7 +67,7 @@ public final class Guard implements Handler {
   }
 
   /** Adds to what {@link #requireStillTrusted} checks. */
-  static void checkWhileItLasts(Context http, Runnable check) {
+  public static void checkWhileItLasts(Context http, Runnable check) {
     http.attribute(FURTHER_CHECK, check);
   }
 

@@ -71,7 +71,7 @@ public final class Query {
     return value == null ? "" : "&" + name + "=" + encode(value.toString());
   }
 
-  static String encode(String text) {
+  public static String encode(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8);
   }
 

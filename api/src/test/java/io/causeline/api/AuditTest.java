@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.api.server.ApiServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

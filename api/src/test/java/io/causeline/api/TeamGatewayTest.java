@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import io.causeline.api.server.ApiServer;
+import io.causeline.api.server.TeamGateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

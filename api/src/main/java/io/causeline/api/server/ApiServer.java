@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.Guard;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Backend;
 import io.causeline.api.PageAddress;
@@ -70,7 +71,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** The paths that take a POST, for the test that each is in the record of changes. */
-  List<String> postedPaths() {
+  public List<String> postedPaths() {
     return server.unsafe.internalRouter.allHttpHandlers().stream()
         .map(it -> it.endpoint)
         .filter(it -> it.method.isHttpMethod() && !it.method.equals(HandlerType.GET) && !it.method.equals(HandlerType.HEAD))

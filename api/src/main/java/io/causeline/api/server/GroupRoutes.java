@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.Caller;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
 import io.causeline.ledger.Changes;

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.Caller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.causeline.api.ApiConfig;

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.Guard;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.Caller;
 import io.causeline.ledger.Author;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 public final class RoleFolder {
   private RoleFolder() {}
 
-  static Credentials load(Path folder) throws IOException {
+  public static Credentials load(Path folder) throws IOException {
     if (Files.isDirectory(folder.resolve(Access.READER.unit()))) {
       throw Refusal.badInput("--credentials takes one role's folder from inside " + folder);
     }

@@ -1,9 +1,9 @@
 package io.causeline.cli.reports;
 
+import io.causeline.api.server.TeamGateway;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.cli.cluster.RoleFolder;
 import io.causeline.api.signin.OidcSettings;
-import io.causeline.api.TeamGateway;
 import java.time.InstantSource;
 import java.net.InetSocketAddress;
 import java.net.InetAddress;

@@ -224,6 +224,15 @@ public final class Layout {
     return prefix("refused/", consumer);
   }
 
+  /** Followed by the number of each of a set's entries in the record of changes. */
+  public static String auditOf(String set) {
+    return prefix("audit-of/", set);
+  }
+
+  public static String auditedOnce(List<String> what) {
+    return "audited/" + Codec.digest(Codec.write(what));
+  }
+
   public static String setText(String set, int version) {
     return prefix("set-text/", set) + version;
   }

@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;

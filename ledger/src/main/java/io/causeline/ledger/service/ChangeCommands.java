@@ -1,5 +1,6 @@
 package io.causeline.ledger.service;
 
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.GroupMark;
@@ -11,8 +12,6 @@ import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.ledger.layout.Command;
 import io.causeline.report.Gap;
-import io.causeline.ledger.store.Codec;
-import io.causeline.ledger.store.Command;
 import io.causeline.report.NodeState;
 import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;

@@ -1,5 +1,6 @@
 package io.causeline.ledger.service;
 
+import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Codec;
@@ -24,7 +25,6 @@ import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.SubstituteGaps;
 import java.util.concurrent.ConcurrentHashMap;
-import io.causeline.ledger.membership.Membership;
 import io.causeline.ledger.membership.Observer;
 import io.causeline.ledger.membership.Removals;
 import io.causeline.ledger.membership.Supervisor;

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;

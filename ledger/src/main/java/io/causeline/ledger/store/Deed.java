@@ -1,5 +1,7 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Revocation;

@@ -1,5 +1,10 @@
-package io.causeline.api;
+package io.causeline.api.server;
 
+import io.causeline.api.Guard;
+import io.causeline.api.Query;
+import io.causeline.api.Caller;
+import io.causeline.api.Refusal;
+import io.causeline.api.ApiClient;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.api.signin.OidcSettings;

@@ -1,5 +1,11 @@
-package io.causeline.api;
+package io.causeline.api.server;
 
+import io.causeline.api.Guard;
+import io.causeline.api.Requests;
+import io.causeline.api.Query;
+import io.causeline.api.Caller;
+import io.causeline.api.SetFile;
+import io.causeline.api.Refusal;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.javalin.config.RoutesConfig;
@@ -10,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 /** The paths for the record of changes, and for revoking certificates. */
 final class AuditRoutes {
   private static final int USUAL_PAGE = 100;
-  private static final int PAGE_MOST = 500;
 
   private final Ledger ledger;
 
@@ -33,7 +38,7 @@ final class AuditRoutes {
             .audit(
                 set == null ? null : SetFile.checkedName(set),
                 before,
-                Query.limit(http, USUAL_PAGE, PAGE_MOST)));
+                Query.limit(http, USUAL_PAGE, Requests.PAGE_MOST)));
   }
 
   /** A connection can outlast its certificate, and so can one answer. */
