@@ -175,77 +175,9 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
     Doer.tell(connector, Done.done());
     waiting.await();
     Asker.ask(left, "identify", ActorIdentity.class, c -> request(c, mediator, new Identify(1)));
-    ShardRegion.MessageExtractor extractor =
-        new ShardRegion.HashCodeMessageExtractor(1) {
-          @Override
-          public String entityId(Object message) {
-            return message instanceof Note ? "only" : null;
-          }
-        };
-    Props entity =
-        Doer.props(
-            (got, context) -> {
-              if (got.is("passivate/begin")) {
-                Object stop = new ShardRegion.Passivate(Asker.note("passivate/end"));
-                request(context, context.getParent(), stop);
-              } else {
-                context.stop(context.getSelf());
-              }
-            });
-    ClusterSharding.get(right).start("Resting", entity, extractor);
-    ActorRef region = ClusterSharding.get(left).start("Resting", entity, extractor);
-    Scene.play("passivate", 2, () -> Doer.tell(region, Asker.note("passivate/begin")));
-    Asker.ask(
-        left,
-        "regionState",
-        ShardRegion.CurrentShardRegionState.class,
-        context -> request(context, region, ShardRegion.getShardRegionStateInstance()));
-    shutDownRegion(extractor);
-    ignoreStopMessage(extractor);
-  }
-
-  private void shutDownRegion(ShardRegion.MessageExtractor extractor) throws Exception {
-    Props entity =
-        Doer.props(
-            (got, context) -> {
-              if (got.is("shutDown/end")) {
-                context.stop(context.getSelf());
-              }
-            });
-    ClusterSharding sharding = ClusterSharding.get(left);
-    ClusterShardingSettings settings = ClusterShardingSettings.create(left);
-    ActorRef region =
-        sharding.start(
-            "Closing",
-            entity,
-            settings,
-            extractor,
-            sharding.defaultShardAllocationStrategy(settings),
-            Asker.note("shutDown/end"));
-    Scene.play("shutDown", 1, () -> Doer.tell(region, Asker.note("shutDown/wake")));
-    Asker.act(left, "shutDown", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
-    Scene.await(1);
-  }
-
-  private void ignoreStopMessage(ShardRegion.MessageExtractor extractor) throws Exception {
-    BlockingQueue<ActorRef> entities = new LinkedBlockingQueue<>();
-    Props entity = Doer.props((got, context) -> entities.add(context.getSelf()));
-    // The stopper waits five seconds less than this.
-    var config =
-        ConfigFactory.parseString("handoff-timeout = 6s")
-            .withFallback(left.settings().config().getConfig("pekko.cluster.sharding"));
-    ClusterSharding sharding = ClusterSharding.get(left);
-    ClusterShardingSettings settings = ClusterShardingSettings.create(config);
-    var strategy = sharding.defaultShardAllocationStrategy(settings);
-    ActorRef region =
-        sharding.start("Deaf", entity, settings, extractor, strategy, Asker.note("deaf/stop"));
-    Scene.play("deaf", 1, () -> Doer.tell(region, Asker.note("deaf/wake")));
-    ActorRef deaf = entities.take();
-    Asker.Running watcher =
-        Asker.start(left, "deafEnd", Terminated.class::isInstance, c -> c.watch(deaf));
-    Asker.act(left, "deaf", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
-    Scene.await(1);
-    watcher.await();
+    if (!Scene.skips("sharding")) {
+      new ShardAnswers(left, right).playAll();
+    }
   }
 
   private void shrinkPool() throws Exception {
@@ -352,7 +284,7 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
     return Adapter.toTyped(context.getSelf());
   }
 
-  private static void request(ActorContext context, ActorRef service, Object request) {
+  static void request(ActorContext context, ActorRef service, Object request) {
     service.tell(request, context.getSelf());
   }
 }

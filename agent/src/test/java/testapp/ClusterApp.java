@@ -30,8 +30,8 @@ public final class ClusterApp {
   public static void main(String[] arguments) {
     Scene.main(
         () -> {
-          ActorSystem<?> first = node();
-          ActorSystem<?> second = node();
+          ActorSystem<?> first = PeersApp.node();
+          ActorSystem<?> second = PeersApp.node();
           TypedScenes scenes = new TypedScenes(first);
           join(first, first);
           Scene.play("coldShard", 1 + ENTITIES, () -> sendToAll(scenes, "source", "hello"));
@@ -39,16 +39,9 @@ public final class ClusterApp {
           Scene.play("entityLimit", 1 + 3 + 2, () -> limit(scenes));
           Scene.play("entityFactory", 3, () -> tellFromFactory(scenes));
           Scene.play("rebalance", 0, () -> rebalance(scenes, second));
-          Scene.play("singleton", 4, () -> singleton(first, second));
+          Scene.play("singleton", 4, () -> PeersApp.singleton(first, second));
           new RemoteScenes(Adapter.toClassic(first), Adapter.toClassic(second)).playAll();
         });
-  }
-
-  private static ActorSystem<?> node() {
-    Config config =
-        Scene.config(
-            "pekko.actor.provider = cluster, pekko.remote.artery.advanced.outbound-lanes = 2");
-    return Adapter.toTyped(org.apache.pekko.actor.ActorSystem.create("cluster", config));
   }
 
   private static void join(ActorSystem<?> node, ActorSystem<?> seed) {
@@ -146,15 +139,5 @@ public final class ClusterApp {
       Thread.sleep(10);
     }
     Scene.awaitQuiet();
-  }
-
-  /** The proxy holds the messages back until it has found the singleton. */
-  private static void singleton(ActorSystem<?> oldest, ActorSystem<?> other) {
-    SingletonActor<Note> clerk = SingletonActor.of(TypedScenes.doer((got, context) -> {}), "clerk");
-    ActorRef<Note> proxy = ClusterSingleton.get(other).init(clerk);
-    TypedScenes scenes = new TypedScenes(other);
-    scenes.once("source1", (got, context) -> proxy.tell(got.then("early")));
-    scenes.once("source2", (got, context) -> proxy.tell(got.then("early")));
-    ClusterSingleton.get(oldest).init(clerk);
   }
 }

@@ -36,7 +36,9 @@ record HandOverScenes(ActorSystem system) {
     backoff();
     persistentActors();
     redelivery();
-    manualTime();
+    if (!Scene.skips("manualTime")) {
+      manualTime();
+    }
   }
 
   private void publications() throws Exception {

@@ -93,7 +93,7 @@ public final class PlainApp {
 
   private static String bytes(ActorSystem system) throws IOException {
     Order order = new Order(1, 2, new ArrayList<>(List.of("crate")));
-    Object wrapped = new ShardingEnvelope<>("id", order);
+    Object wrapped = Scene.skips("sharding") ? order : new ShardingEnvelope<>("id", order);
     ByteArrayOutputStream all = new ByteArrayOutputStream();
     all.write(SerializationExtension.get(system).serialize(order).get());
     try (ObjectOutputStream java = new ObjectOutputStream(all)) {

@@ -50,7 +50,7 @@ object FailuresApp {
       go(system.actorOf(Props(new Doomed(place)), place))
     go(system.actorOf(Props[Actor](fatal(): Actor), "props"))
     go(system.actorOf(Props(new DoomedWriter), "callback"))
-    Try(TestActorRef[Actor](Props(new Doomed("direct")), "direct")(system).receive("go"))
+    if (!Scene.skips("testActorRef")) Try(TestActorRef[Actor](Props(new Doomed("direct")), "direct")(system).receive("go"))
 
     typed("typedHandler")(Behaviors.receiveMessage(_ => fatal()))
     typed("setUp")(Behaviors.setup(_ => fatal()))

@@ -33,11 +33,13 @@ object ReliableApp {
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     Cluster(system).join(Cluster(system).selfAddress)
-    for ((form, play) <- List("direct" -> direct _, "chunked" -> direct _, "pulling" -> pulling _, "sharded" -> sharded _)) {
+    val forms = List("direct" -> direct _, "chunked" -> direct _, "pulling" -> pulling _, "sharded" -> sharded _)
+      .filterNot(form => Scene.skips(form._1))
+    for ((form, play) <- forms) {
       play(form, None)
       play(s"$form-durable", Some(EventSourcedProducerQueue[String](PersistenceId.ofUniqueId(form))))
     }
-    require(events.tryAcquire(8 * (2 * Jobs + 1), 60, TimeUnit.SECONDS), s"only $counts")
+    require(events.tryAcquire(2 * forms.size * (2 * Jobs + 1), 60, TimeUnit.SECONDS), s"only $counts")
   }
 
   private def direct(scene: String, queue: Queue): Unit = {

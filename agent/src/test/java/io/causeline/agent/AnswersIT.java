@@ -34,6 +34,7 @@ class AnswersIT {
             "deleteMessages"
       })
   void anAnswerIsCausedByItsRequestAlone(String scene) {
+    App.assumePlayed(scene);
     Entry request = receives(scene + "/begin").get(0);
     assertThat(receives(scene + "/end"))
         .isNotEmpty()

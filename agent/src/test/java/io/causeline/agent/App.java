@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.agent.weave.Rebrand;
@@ -74,6 +75,10 @@ final class App implements AutoCloseable {
     command.add("-Dcauseline.test.generate-at-once=" + System.getProperty("generate", "true"));
     command.add("-Dskip=" + System.getProperty("skip", ""));
     command.add("-Dcauseline.test.any-build=" + Boolean.getBoolean("any-build"));
+    if (classPath.contains("agrona-2.")) {
+      // Pekko 2's remoting needs this, with or without the agent.
+      command.add("--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
+    }
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classPath, "testapp." + main));
     command.addAll(List.of(arguments));
@@ -82,6 +87,11 @@ final class App implements AutoCloseable {
     reader =
         new Thread(() -> process.inputReader(StandardCharsets.UTF_8).lines().forEach(lines::add));
     reader.start();
+  }
+
+  /** Skips the test if the run is without its scene, for want of a module. */
+  static void assumePlayed(String scene) {
+    assumeFalse(List.of(System.getProperty("skip", "").split(",")).contains(scene));
   }
 
   static String java() {

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Compares the links of the remote and the sharded scenarios with the application's own log. */
 class ClusterLinksIT {
+  private static final boolean SHARDS = !System.getProperty("skip", "").contains("sharding");
+
   @TestFactory
   Stream<DynamicTest> overTcp() throws Exception {
     return twoSystemsInOneJvm(List.of());
@@ -42,7 +44,7 @@ class ClusterLinksIT {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       List<String> options = new ArrayList<>(transport);
       options.add(App.agent(monitor, "cluster"));
-      App.Result result = App.run(options, "ClusterApp");
+      App.Result result = App.run(options, SHARDS ? "ClusterApp" : "PeersApp");
       Records records = monitor.records();
       List<Notice> said = monitor.transcript("cluster").notices();
       return Stream.concat(
@@ -78,6 +80,7 @@ class ClusterLinksIT {
     assertThat(members).hasSize(2);
     List<Set<Long>> both = List.copyOf(members.values());
     assertThat(both.get(0)).containsAnyElementsOf(both.get(1));
+    App.assumePlayed("sharding");
     assertThat(records.all())
         .filteredOn(entry -> entry.role().nature() == Role.Nature.ENTITY)
         .isNotEmpty()
@@ -85,6 +88,7 @@ class ClusterLinksIT {
   }
 
   private static void entities(Records records) {
+    App.assumePlayed("sharding");
     List<Entry> starts =
         records.of(RecordKind.START).stream()
             .filter(start -> start.actorId().equals("parcel/7"))

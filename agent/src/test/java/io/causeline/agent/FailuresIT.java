@@ -50,6 +50,9 @@ class FailuresIT {
     "thenRun, NoClassDefFoundError"
   })
   void eachThrowIsOneFailure(String actor, String thrown) {
+    if (actor.equals("direct")) {
+      App.assumePlayed("testActorRef");
+    }
     assertThat(of(actor, RecordKind.FAIL)).map(Entry::message).containsExactly(thrown.split(" "));
   }
 

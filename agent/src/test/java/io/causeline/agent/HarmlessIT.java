@@ -106,6 +106,7 @@ class HarmlessIT {
   @ParameterizedTest
   @ValueSource(strings = {"LocalApp", "ClusterApp"})
   void anErrorInEveryHookIsOnlyALoss(String main, @TempDir Path folder) throws Exception {
+    App.assumePlayed(main);
     Path broken = Sabotage.agentWhoseHooksThrow(folder);
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
       // The application exits cleanly only if each of its scenarios gets all of its messages.

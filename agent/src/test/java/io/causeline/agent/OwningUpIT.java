@@ -16,7 +16,7 @@ class OwningUpIT {
 
   @Test
   void theProbeFindsAHookThatNeverFires() throws Exception {
-    Sabotage.inlineHookedMethod(patches);
+    Sabotage.inlineHookedMethod(App.classPath(), patches);
     assertUnchecked("hooks that do not fire: [Unbuffer]");
   }
 

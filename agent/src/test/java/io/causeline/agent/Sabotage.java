@@ -37,30 +37,30 @@ final class Sabotage {
   }
 
   /** Has the message buffer call a copy of a hooked method, as an inlining compiler would. */
-  static void inlineHookedMethod(Path folder) throws IOException {
-    patchFramework(folder, "util/MessageBuffer.class", bytes -> rewrite(bytes, Inlining::new));
-    patchFramework(folder, "util/MessageBuffer$Node.class", bytes -> rewrite(bytes, Inlining::new));
+  static void inlineHookedMethod(String classPath, Path folder) throws IOException {
+    patchFramework(classPath, folder, "util/MessageBuffer.class", bytes -> rewrite(bytes, Inlining::new));
+    patchFramework(classPath, folder, "util/MessageBuffer$Node.class", bytes -> rewrite(bytes, Inlining::new));
   }
 
   /** Has the framework call itself version 9.0.0. */
   static void changeVersion(Path folder) throws IOException {
-    String version = frameworkJar().replaceAll(".*-|\\.jar$", "");
+    String version = frameworkJar(App.classPath()).replaceAll(".*-|\\.jar$", "");
     UnaryOperator<String> newer = text -> text.equals(version) ? "9.0.0" : text;
     for (String type : List.of("Version$", "actor/ActorSystem$", "actor/ActorSystem$Settings")) {
-      patchFramework(folder, type + ".class", bytes -> Rebrand.move(bytes, "-", "-", newer));
+      patchFramework(App.classPath(), folder, type + ".class", bytes -> Rebrand.move(bytes, "-", "-", newer));
     }
   }
 
-  private static String frameworkJar() throws IOException {
-    return Stream.of(App.classPath().split(File.pathSeparator))
+  private static String frameworkJar(String classPath) {
+    return Stream.of(classPath.split(File.pathSeparator))
         .filter(jar -> jar.contains("kko-actor_") || jar.contains("kka-actor_"))
         .findFirst()
         .orElseThrow();
   }
 
-  private static void patchFramework(Path folder, String file, UnaryOperator<byte[]> change)
+  private static void patchFramework(String classPath, Path folder, String file, UnaryOperator<byte[]> change)
       throws IOException {
-    String jar = frameworkJar();
+    String jar = frameworkJar(classPath);
     String name = (jar.contains("akka-actor_") ? "akka/" : "org/apache/pekko/") + file;
     try (FileSystem zip = FileSystems.newFileSystem(Path.of(jar))) {
       Files.createDirectories(folder.resolve(name).getParent());

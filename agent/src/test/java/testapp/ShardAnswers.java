@@ -1,0 +1,122 @@
+package testapp;
+
+import static testapp.AnswersApp.request;
+
+import com.typesafe.config.ConfigFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.pekko.Done;
+import org.apache.pekko.actor.AbstractActor.ActorContext;
+import org.apache.pekko.actor.ActorIdentity;
+import org.apache.pekko.actor.ActorRef;
+import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.AddressTerminated;
+import org.apache.pekko.actor.Deploy;
+import org.apache.pekko.actor.Identify;
+import org.apache.pekko.actor.Props;
+import org.apache.pekko.actor.Terminated;
+import org.apache.pekko.actor.UntypedAbstractActor;
+import org.apache.pekko.actor.typed.javadsl.Adapter;
+import org.apache.pekko.actor.typed.receptionist.Receptionist;
+import org.apache.pekko.actor.typed.receptionist.ServiceKey;
+import org.apache.pekko.cluster.Cluster;
+import org.apache.pekko.cluster.ClusterEvent;
+import org.apache.pekko.cluster.ddata.DistributedData;
+import org.apache.pekko.cluster.ddata.Flag;
+import org.apache.pekko.cluster.ddata.FlagKey;
+import org.apache.pekko.cluster.ddata.Key;
+import org.apache.pekko.cluster.ddata.Replicator;
+import org.apache.pekko.cluster.pubsub.DistributedPubSub;
+import org.apache.pekko.cluster.pubsub.DistributedPubSubMediator;
+import org.apache.pekko.cluster.sharding.ClusterSharding;
+import org.apache.pekko.cluster.sharding.ClusterShardingSettings;
+import org.apache.pekko.cluster.sharding.ShardRegion;
+import org.apache.pekko.connector.Connector;
+import org.apache.pekko.io.Tcp;
+import org.apache.pekko.io.TcpMessage;
+import org.apache.pekko.remote.RemoteScope;
+import org.apache.pekko.routing.AdjustPoolSize;
+import org.apache.pekko.routing.RoundRobinPool;
+
+/** The scenes of {@link AnswersApp} that need sharding. */
+record ShardAnswers(ActorSystem left, ActorSystem right) {
+  void playAll() throws Exception {
+    ShardRegion.MessageExtractor extractor =
+        new ShardRegion.HashCodeMessageExtractor(1) {
+          @Override
+          public String entityId(Object message) {
+            return message instanceof Note ? "only" : null;
+          }
+        };
+    Props entity =
+        Doer.props(
+            (got, context) -> {
+              if (got.is("passivate/begin")) {
+                Object stop = new ShardRegion.Passivate(Asker.note("passivate/end"));
+                request(context, context.getParent(), stop);
+              } else {
+                context.stop(context.getSelf());
+              }
+            });
+    ClusterSharding.get(right).start("Resting", entity, extractor);
+    ActorRef region = ClusterSharding.get(left).start("Resting", entity, extractor);
+    Scene.play("passivate", 2, () -> Doer.tell(region, Asker.note("passivate/begin")));
+    Asker.ask(
+        left,
+        "regionState",
+        ShardRegion.CurrentShardRegionState.class,
+        context -> request(context, region, ShardRegion.getShardRegionStateInstance()));
+    shutDownRegion(extractor);
+    ignoreStopMessage(extractor);
+  }
+
+  private void shutDownRegion(ShardRegion.MessageExtractor extractor) throws Exception {
+    Props entity =
+        Doer.props(
+            (got, context) -> {
+              if (got.is("shutDown/end")) {
+                context.stop(context.getSelf());
+              }
+            });
+    ClusterSharding sharding = ClusterSharding.get(left);
+    ClusterShardingSettings settings = ClusterShardingSettings.create(left);
+    ActorRef region =
+        sharding.start(
+            "Closing",
+            entity,
+            settings,
+            extractor,
+            sharding.defaultShardAllocationStrategy(settings),
+            Asker.note("shutDown/end"));
+    Scene.play("shutDown", 1, () -> Doer.tell(region, Asker.note("shutDown/wake")));
+    Asker.act(left, "shutDown", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
+    Scene.await(1);
+  }
+
+  private void ignoreStopMessage(ShardRegion.MessageExtractor extractor) throws Exception {
+    BlockingQueue<ActorRef> entities = new LinkedBlockingQueue<>();
+    Props entity = Doer.props((got, context) -> entities.add(context.getSelf()));
+    // The stopper waits five seconds less than this.
+    var config =
+        ConfigFactory.parseString("handoff-timeout = 6s")
+            .withFallback(left.settings().config().getConfig("pekko.cluster.sharding"));
+    ClusterSharding sharding = ClusterSharding.get(left);
+    ClusterShardingSettings settings = ClusterShardingSettings.create(config);
+    var strategy = sharding.defaultShardAllocationStrategy(settings);
+    ActorRef region =
+        sharding.start("Deaf", entity, settings, extractor, strategy, Asker.note("deaf/stop"));
+    Scene.play("deaf", 1, () -> Doer.tell(region, Asker.note("deaf/wake")));
+    ActorRef deaf = entities.take();
+    Asker.Running watcher =
+        Asker.start(left, "deafEnd", Terminated.class::isInstance, c -> c.watch(deaf));
+    Asker.act(left, "deaf", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
+    Scene.await(1);
+    watcher.await();
+  }
+}
