@@ -15,7 +15,7 @@ import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
 /**
- * Runs tests outside Maven, so that several builds can run at once: each {@code Class#method} that
+ * Runs tests outside Maven, so that several builds can run at once: each {@code Class} or {@code Class#method} that
  * is given, or else all. The property {@code without} lists classes and methods to leave out.
  */
 public final class MatrixCell {
@@ -32,7 +32,7 @@ public final class MatrixCell {
                     arguments.length == 0
                         ? List.of(DiscoverySelectors.selectPackage(PACKAGE))
                         : Stream.of(arguments)
-                            .map(it -> DiscoverySelectors.selectMethod(PACKAGE + "." + it))
+                            .map(it -> DiscoverySelectors.parse((it.contains("#") ? "method:" : "class:") + PACKAGE + "." + it).orElseThrow())
                             .toList())
                 .filters(ClassNameFilter.includeClassNamePatterns(".*IT"), without(System.getProperty("without", "")))
                 .build(),
