@@ -6,6 +6,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.objectweb.asm.ClassWriter;
@@ -46,7 +47,7 @@ class Pekko2IT {
         .anyMatch(loss -> loss.contains("pekko-cluster-sharding is not supported with Pekko 2"));
   }
 
-  private List<String> losses(String... settings) throws Exception {
+  private Set<String> losses(String... settings) throws Exception {
     String classPath = patches + File.pathSeparator + App.classPath(JARS);
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);
         App app = new App(List.of(App.agent(monitor, "two")), classPath, "StartingApp", settings)) {
