@@ -65,7 +65,7 @@ class AuditTest {
   private static final List<String> WITH_NO_MAJORITY = List.of("monitors/init", "monitors/recover");
 
   /** These change nothing. */
-  private static final List<String> QUESTIONS = List.of();
+  private static final List<String> QUESTIONS = List.of("rules/try");
 
   private TestMonitor monitor;
   private ApiServer server;

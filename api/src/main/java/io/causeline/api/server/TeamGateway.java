@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.StudiesClient;
 import io.causeline.api.Guard;
 import io.causeline.api.Query;
 import io.causeline.api.Caller;
@@ -52,6 +53,7 @@ public final class TeamGateway implements AutoCloseable {
               // This moves on to another monitor by itself.
               routes.get("/api/v1/pages", http -> http.json(List.of()));
               routes.get("/api/v1/*", this::read);
+              routes.post(StudiesClient.TRY, this::read);
               routes.post("/api/v1/*", this::change);
             });
   }
@@ -70,9 +72,9 @@ public final class TeamGateway implements AutoCloseable {
         .replaceFirst("^(https://.*):443$|^(http://.*):80$", "$1$2");
   }
 
-  private void read(Context http) throws JsonProcessingException {
+  private void read(Context http) throws IOException {
     http.header(PERSON, Query.encode(Json.MAPPER.writeValueAsString(signIn.senderOf(http))));
-    http.contentType("application/json").result(cluster.relay(WebGateway.pathOf(http)));
+    WebGateway.passQuestion(http, cluster);
   }
 
   private void change(Context http) throws IOException {
