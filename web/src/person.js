@@ -43,7 +43,10 @@ async function signOut() {
 
 /** @param {string} path @param {string} body @param {string} note */
 async function post(path, body, note) {
-  const headers = { "Content-Type": "application/json", "Causeline-Note": encodeURIComponent(note) };
+  const headers = {
+    "Content-Type": "application/json",
+    "Causeline-Note": encodeURIComponent(note),
+  };
   const response = await fetch(path, { method: "POST", headers, body });
   if (!response.ok) {
     throw new Error((await response.json()).error);
@@ -58,7 +61,11 @@ export function mayChange(set) {
 
 /** A redrawn button keeps its listener, so the change lies in its attributes. @param {string} text @param {string} path @param {object} body */
 export function changeButton(text, path, body) {
-  return html("button", { "data-path": path, "data-body": JSON.stringify(body), click: change }, text);
+  return html(
+    "button",
+    { "data-path": path, "data-body": JSON.stringify(body), click: change },
+    text,
+  );
 }
 
 /** @param {Event} event */

@@ -66,7 +66,9 @@ test("a link leads through the provider to its screen, and a set's admin changes
   await page.getByRole("button", { name: "Switch on" }).waitFor();
   await page.getByRole("navigation").getByRole("link", { name: "Changes" }).click();
 
-  await page.getByRole("row", { name: /ana via causeline-admin off docks rule of-docks/ }).waitFor();
+  await page
+    .getByRole("row", { name: /ana via causeline-admin off docks rule of-docks/ })
+    .waitFor();
   assert.match(
     await page.locator("tbody").innerText(),
     /FRT-212 für <i>[\s\S]*<b>first<\/b>\s+Now reads Pay.payments/,

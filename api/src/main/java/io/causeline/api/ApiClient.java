@@ -561,7 +561,7 @@ public final class ApiClient {
 
   /** A read, which is a POST if it has a body. */
   public JsonNode ask(String path, @Nullable Object body) {
-    var post = body == null ? null : new Connection.Post(body, null);
+    var post = body == null ? null : new Connection.Post(body, null, Map.of());
     return parse(connection.call(path, post, READ_TIMEOUT, PATIENCE), JsonNode.class);
   }
 
