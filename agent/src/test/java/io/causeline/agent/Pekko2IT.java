@@ -35,7 +35,7 @@ class Pekko2IT {
 
   @Test
   void aJvmThatUsesAnUntestedModuleIsAGap() throws Exception {
-    String name = "org/apache/pekko/cluster/sharding/ShardRegion";
+    String name = "org/apache/pekko/cluster/sharding/ClusterShardingSettings";
     ClassWriter standIn = new ClassWriter(0);
     standIn.visit(Opcodes.V17, Opcodes.ACC_PUBLIC, name, null, "java/lang/Object", null);
     Path file = patches.resolve(name + ".class");
@@ -50,7 +50,7 @@ class Pekko2IT {
   private Set<String> losses(String... settings) throws Exception {
     String classPath = patches + File.pathSeparator + App.classPath(JARS);
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);
-        App app = new App(List.of(App.agent(monitor, "two")), classPath, "StartingApp", settings)) {
+        App app = new App(List.of(App.agent(monitor, "two")), classPath, "BareApp", settings)) {
       app.finish();
       assertThat(monitor.transcript("two").headers()).isNotEmpty();
       return monitor.records().losses();
