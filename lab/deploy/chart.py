@@ -246,12 +246,16 @@ def check_web(places: dict[str, str]) -> None:
     """The provider only publishes its settings. The page's own tests sign in with a real one."""
     port = run.port(8)
     issuer = f"http://127.0.0.1:{port + 1}"
-    ends = {it: issuer + "/" + it for it in ("authorization_endpoint", "token_endpoint", "jwks_uri")}
+    ends = {
+        it: issuer + "/" + it for it in ("authorization_endpoint", "token_endpoint", "jwks_uri")
+    }
     settings = json.dumps({"issuer": issuer, "subject_types_supported": ["public"]} | ends).encode()
 
     class Provider(http.server.BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + settings)
+            self.wfile.write(
+                b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n" + settings
+            )
 
     provider = http.server.HTTPServer(("127.0.0.1", port + 1), Provider)
     threading.Thread(target=provider.serve_forever, daemon=True).start()

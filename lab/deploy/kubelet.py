@@ -28,7 +28,9 @@ def files(server: ApiServer, namespace: str, source: Json) -> dict[str, bytes]:
         data = server.call("GET", f"namespaces/{namespace}/secrets/{name}")["data"]
         return {file: base64.b64decode(content) for file, content in data.items()}
     if "configMap" in source:
-        found = server.call("GET", f"namespaces/{namespace}/configmaps/{source['configMap']['name']}")
+        found = server.call(
+            "GET", f"namespaces/{namespace}/configmaps/{source['configMap']['name']}"
+        )
         return {file: text.encode() for file, text in found["data"].items()}
     return {}
 

@@ -35,7 +35,8 @@ final class Dialect {
     abstract Future<Iterable<Optional<Exception>>> write(Iterable<AtomicWrite> writes);
 
     @Override
-    public Future<Iterable<Optional<Exception>>> doAsyncWriteMessages(Iterable<AtomicWrite> writes) {
+    public Future<Iterable<Optional<Exception>>> doAsyncWriteMessages(
+        Iterable<AtomicWrite> writes) {
       return write(writes);
     }
 

@@ -3,46 +3,15 @@ package testapp;
 import static testapp.AnswersApp.request;
 
 import com.typesafe.config.ConfigFactory;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import org.apache.pekko.Done;
-import org.apache.pekko.actor.AbstractActor.ActorContext;
-import org.apache.pekko.actor.ActorIdentity;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
-import org.apache.pekko.actor.AddressTerminated;
-import org.apache.pekko.actor.Deploy;
-import org.apache.pekko.actor.Identify;
 import org.apache.pekko.actor.Props;
 import org.apache.pekko.actor.Terminated;
-import org.apache.pekko.actor.UntypedAbstractActor;
-import org.apache.pekko.actor.typed.javadsl.Adapter;
-import org.apache.pekko.actor.typed.receptionist.Receptionist;
-import org.apache.pekko.actor.typed.receptionist.ServiceKey;
-import org.apache.pekko.cluster.Cluster;
-import org.apache.pekko.cluster.ClusterEvent;
-import org.apache.pekko.cluster.ddata.DistributedData;
-import org.apache.pekko.cluster.ddata.Flag;
-import org.apache.pekko.cluster.ddata.FlagKey;
-import org.apache.pekko.cluster.ddata.Key;
-import org.apache.pekko.cluster.ddata.Replicator;
-import org.apache.pekko.cluster.pubsub.DistributedPubSub;
-import org.apache.pekko.cluster.pubsub.DistributedPubSubMediator;
 import org.apache.pekko.cluster.sharding.ClusterSharding;
 import org.apache.pekko.cluster.sharding.ClusterShardingSettings;
 import org.apache.pekko.cluster.sharding.ShardRegion;
-import org.apache.pekko.connector.Connector;
-import org.apache.pekko.io.Tcp;
-import org.apache.pekko.io.TcpMessage;
-import org.apache.pekko.remote.RemoteScope;
-import org.apache.pekko.routing.AdjustPoolSize;
-import org.apache.pekko.routing.RoundRobinPool;
 
 /** The scenes of {@link AnswersApp} that need sharding. */
 record ShardAnswers(ActorSystem left, ActorSystem right) {

@@ -1,7 +1,7 @@
 package io.causeline.agent;
 
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.causeline.agent.weave.Rebrand;
 import java.io.File;

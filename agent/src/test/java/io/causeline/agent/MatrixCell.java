@@ -1,22 +1,23 @@
 package io.causeline.agent;
 
-import org.junit.platform.launcher.PostDiscoveryFilter;
-import org.junit.platform.engine.support.descriptor.MethodSource;
-import org.junit.platform.engine.FilterResult;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.platform.engine.FilterResult;
 import org.junit.platform.engine.discovery.ClassNameFilter;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
+import org.junit.platform.engine.support.descriptor.MethodSource;
+import org.junit.platform.launcher.PostDiscoveryFilter;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
 /**
- * Runs tests outside Maven, so that several builds can run at once: each {@code Class} or {@code Class#method} that
- * is given, or else all. The property {@code without} lists classes and methods to leave out.
+ * Runs tests outside Maven, so that several builds can run at once: each {@code Class} or {@code
+ * Class#method} that is given, or else all. The property {@code without} lists classes and methods
+ * to leave out.
  */
 public final class MatrixCell {
   private static final String PACKAGE = "io.causeline.agent";
@@ -32,9 +33,18 @@ public final class MatrixCell {
                     arguments.length == 0
                         ? List.of(DiscoverySelectors.selectPackage(PACKAGE))
                         : Stream.of(arguments)
-                            .map(it -> DiscoverySelectors.parse((it.contains("#") ? "method:" : "class:") + PACKAGE + "." + it).orElseThrow())
+                            .map(
+                                it ->
+                                    DiscoverySelectors.parse(
+                                            (it.contains("#") ? "method:" : "class:")
+                                                + PACKAGE
+                                                + "."
+                                                + it)
+                                        .orElseThrow())
                             .toList())
-                .filters(ClassNameFilter.includeClassNamePatterns(".*IT"), without(System.getProperty("without", "")))
+                .filters(
+                    ClassNameFilter.includeClassNamePatterns(".*IT"),
+                    without(System.getProperty("without", "")))
                 .build(),
             listener);
     TestExecutionSummary summary = listener.getSummary();

@@ -38,8 +38,10 @@ final class Sabotage {
 
   /** Has the message buffer call a copy of a hooked method, as an inlining compiler would. */
   static void inlineHookedMethod(String classPath, Path folder) throws IOException {
-    patchFramework(classPath, folder, "util/MessageBuffer.class", bytes -> rewrite(bytes, Inlining::new));
-    patchFramework(classPath, folder, "util/MessageBuffer$Node.class", bytes -> rewrite(bytes, Inlining::new));
+    patchFramework(
+        classPath, folder, "util/MessageBuffer.class", bytes -> rewrite(bytes, Inlining::new));
+    patchFramework(
+        classPath, folder, "util/MessageBuffer$Node.class", bytes -> rewrite(bytes, Inlining::new));
   }
 
   /** Has the framework call itself version 9.0.0. */
@@ -47,7 +49,8 @@ final class Sabotage {
     String version = frameworkJar(App.classPath()).replaceAll(".*-|\\.jar$", "");
     UnaryOperator<String> newer = text -> text.equals(version) ? "9.0.0" : text;
     for (String type : List.of("Version$", "actor/ActorSystem$", "actor/ActorSystem$Settings")) {
-      patchFramework(App.classPath(), folder, type + ".class", bytes -> Rebrand.move(bytes, "-", "-", newer));
+      patchFramework(
+          App.classPath(), folder, type + ".class", bytes -> Rebrand.move(bytes, "-", "-", newer));
     }
   }
 
@@ -58,8 +61,8 @@ final class Sabotage {
         .orElseThrow();
   }
 
-  private static void patchFramework(String classPath, Path folder, String file, UnaryOperator<byte[]> change)
-      throws IOException {
+  private static void patchFramework(
+      String classPath, Path folder, String file, UnaryOperator<byte[]> change) throws IOException {
     String jar = frameworkJar(classPath);
     String name = (jar.contains("akka-actor_") ? "akka/" : "org/apache/pekko/") + file;
     try (FileSystem zip = FileSystems.newFileSystem(Path.of(jar))) {

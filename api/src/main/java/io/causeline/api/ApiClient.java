@@ -1,11 +1,10 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Revocation;
-import io.causeline.ledger.AuditEntry;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -24,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,9 @@ public final class ApiClient {
     return with(Requests.NOTE, Query.encode(Caller.checked("a note", note)));
   }
 
-  /** A client that makes changes for a person, who may change only these sets unless that is null. */
+  /**
+   * A client that makes changes for a person, who may change only these sets unless that is null.
+   */
   public ApiClient speakingFor(String person, @Nullable List<String> sets) {
     ApiClient theirs = with(Requests.FOR, Query.encode(person));
     // A header may not be empty.
@@ -92,7 +94,11 @@ public final class ApiClient {
 
   /** The latest changes before the one with this number, latest first; with a set, only its own. */
   public List<AuditEntry> audit(@Nullable String set, long before, int limit) {
-    String query = "?limit=" + limit + Query.parameter("set", set) + Query.parameter("before", before == Long.MAX_VALUE ? null : before);
+    String query =
+        "?limit="
+            + limit
+            + Query.parameter("set", set)
+            + Query.parameter("before", before == Long.MAX_VALUE ? null : before);
     return List.of(read("/api/v1/audit" + query, AuditEntry[].class));
   }
 
@@ -532,7 +538,8 @@ public final class ApiClient {
     for (URI monitor : connection.monitors()) {
       try {
         long outage = number(connection.ask(monitor, "/api/v1/outage", null, READ_TIMEOUT));
-        var request = new Connection.Post(new Requests.Recover(lost), Long.toString(outage), headers);
+        var request =
+            new Connection.Post(new Requests.Recover(lost), Long.toString(outage), headers);
         connection.ask(monitor, "/api/v1/monitors/recover", request, WRITE_PATIENCE);
         told.add(monitor);
       } catch (Refusal refusal) {

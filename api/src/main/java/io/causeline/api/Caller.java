@@ -30,7 +30,9 @@ public record Caller(
         Credentials.nameOf(certificate),
         Credentials.serialOf(certificate),
         certificate.getNotAfter().toInstant(),
-        Credentials.accessOf(certificate) == Access.READER ? Credentials.setsOf(certificate) : null);
+        Credentials.accessOf(certificate) == Access.READER
+            ? Credentials.setsOf(certificate)
+            : null);
   }
 
   /** Without credentials, only root and this process's own user get in. */
@@ -79,7 +81,9 @@ public record Caller(
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput("the header " + header + " is not percent-encoded");
     }
-    return text.isBlank() ? null : checked(header.equals(Requests.NOTE) ? "a note" : "a name", text);
+    return text.isBlank()
+        ? null
+        : checked(header.equals(Requests.NOTE) ? "a note" : "a name", text);
   }
 
   public static String checked(String what, String text) {

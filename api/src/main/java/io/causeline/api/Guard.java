@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import java.util.function.Predicate;
 import io.causeline.ledger.security.Recheck;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
@@ -14,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -99,7 +99,8 @@ public final class Guard implements Handler {
       checkHost(http);
     }
     if (changes(http) && List.of().equals(Caller.authorOf(http).sets())) {
-      throw Refusal.forbidden(Caller.authorOf(http).name() + " is a reader, and cannot change anything");
+      throw Refusal.forbidden(
+          Caller.authorOf(http).name() + " is a reader, and cannot change anything");
     }
     checkSite(http, origin -> origin.replaceFirst("^https?://", "").equals(http.host()));
   }
@@ -113,7 +114,11 @@ public final class Guard implements Handler {
         throw Refusal.forbidden(
             "a witness's credential can only read the status, and announce and end nodes");
       }
-    } else if (changes(http) && !http.path().equals(StudiesClient.TRY) && role != Access.ADMIN && !isFounding(role, http) && !ownsSets(http)) {
+    } else if (changes(http)
+        && !http.path().equals(StudiesClient.TRY)
+        && role != Access.ADMIN
+        && !isFounding(role, http)
+        && !ownsSets(http)) {
       throw Refusal.forbidden(
           "a " + role.unit() + "'s credential cannot change anything; use an admin's");
     }

@@ -1,9 +1,9 @@
 package io.causeline.api;
 
-import io.causeline.api.server.ApiServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RuleTags;

@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -93,7 +93,9 @@ class LateRequestTest {
       for (Connection client : List.of(one, one, other, one, other)) {
         on = !on;
         String basis = Long.toString(monitor.ledger().latestChange());
-        var change = new Connection.Post(new Requests.SetSwitch(Switch.Scope.FLEET, "", on), basis, Map.of());
+        var change =
+            new Connection.Post(
+                new Requests.SetSwitch(Switch.Scope.FLEET, "", on), basis, Map.of());
         client.ask(at, "/api/v1/switches", change, Duration.ofMinutes(1));
         assertThat(monitor.ledger().view().fleetOff()).isEqualTo(!on);
       }

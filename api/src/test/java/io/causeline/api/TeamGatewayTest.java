@@ -1,7 +1,5 @@
 package io.causeline.api;
 
-import io.causeline.api.server.ApiServer;
-import io.causeline.api.server.TeamGateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +18,8 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.util.URLUtils;
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.api.server.ApiServer;
+import io.causeline.api.server.TeamGateway;
 import io.causeline.api.signin.OidcSettings;
 import java.io.IOException;
 import java.net.URI;
@@ -44,7 +44,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With a provider that gives out whatever token it is told to. The page's tests have a real one. */
+/**
+ * With a provider that gives out whatever token it is told to. The page's tests have a real one.
+ */
 @Timeout(60)
 class TeamGatewayTest {
   private static final String PUBLIC = "https://causeline.example";
@@ -73,7 +75,10 @@ class TeamGatewayTest {
              "jwks_uri": "$/keys", "subject_types_supported": ["public"]}"""
                 .replace("$", issuer()));
     serve("/keys", () -> new JWKSet(key).toString());
-    serve("/token", () -> "{\"access_token\":\"a\",\"token_type\":\"Bearer\",\"id_token\":\"" + idToken + "\"}");
+    serve(
+        "/token",
+        () ->
+            "{\"access_token\":\"a\",\"token_type\":\"Bearer\",\"id_token\":\"" + idToken + "\"}");
     provider.start();
     monitor = new TestMonitor(dir.resolve("ledger"));
     server = monitor.serve();
@@ -111,16 +116,19 @@ class TeamGatewayTest {
     HttpResponse<String> again = signIn("sound", "//elsewhere.example");
     assertThat(again.headers().firstValue("Location")).contains(PUBLIC + "/");
     assertThat(post("auth/logout", "{}", "Cookie", cookie(again, "session"))).isEqualTo(200);
-    assertThat(get("api/v1/status", "Cookie", cookie(again, "session")).statusCode()).isEqualTo(401);
+    assertThat(get("api/v1/status", "Cookie", cookie(again, "session")).statusCode())
+        .isEqualTo(401);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expired", "endless", "audience", "issuer", "forged", "unsigned", "symmetric"})
+  @ValueSource(
+      strings = {"expired", "endless", "audience", "issuer", "forged", "unsigned", "symmetric"})
   void aBadTokenLetsNobodyIn(String fault) throws Exception {
     HttpResponse<String> back = signIn(fault, "");
     assertThat(back.statusCode()).as(back.body()).isEqualTo(401);
     assertThat(back.headers().allValues("Set-Cookie")).noneMatch(it -> it.contains("session"));
-    assertThat(get("api/v1/status", "Authorization", "Bearer " + idToken).statusCode()).isEqualTo(401);
+    assertThat(get("api/v1/status", "Authorization", "Bearer " + idToken).statusCode())
+        .isEqualTo(401);
   }
 
   @Test
@@ -134,15 +142,39 @@ class TeamGatewayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"guests, 403, 403, 403", "staff, 200, 403, 403", "yard, 200, 200, 403", "ACME\\sre, 200, 200, 200"})
-  void groupsSayWhatSomeoneMayDo(String group, int reading, int docks, int payments) throws Exception {
+  @CsvSource({
+    "guests, 403, 403, 403",
+    "staff, 200, 403, 403",
+    "yard, 200, 200, 403",
+    "ACME\\sre, 200, 200, 200"
+  })
+  void groupsSayWhatSomeoneMayDo(String group, int reading, int docks, int payments)
+      throws Exception {
     String bearer = "Bearer " + token("sound", "", group);
     String file = "{\"name\": \"f\", \"text\": \"%d\"}".formatted(group.hashCode());
 
     assertThat(get("api/v1/sets", "Authorization", bearer).statusCode()).isEqualTo(reading);
-    assertThat(post("api/v1/sets/docks", file, "Authorization", bearer, "Origin", "https://evil.example")).isEqualTo(403);
-    assertThat(post("api/v1/sets/docks", file, "Authorization", bearer, "Origin", PUBLIC)).isEqualTo(docks);
-    assertThat(post("api/v1/sets/payments", file, "Authorization", bearer, Requests.SETS, "payments", Requests.FOR, "bo"))
+    assertThat(
+            post(
+                "api/v1/sets/docks",
+                file,
+                "Authorization",
+                bearer,
+                "Origin",
+                "https://evil.example"))
+        .isEqualTo(403);
+    assertThat(post("api/v1/sets/docks", file, "Authorization", bearer, "Origin", PUBLIC))
+        .isEqualTo(docks);
+    assertThat(
+            post(
+                "api/v1/sets/payments",
+                file,
+                "Authorization",
+                bearer,
+                Requests.SETS,
+                "payments",
+                Requests.FOR,
+                "bo"))
         .isEqualTo(payments);
     assertThat(cluster.audit(null, Long.MAX_VALUE, 9)).allMatch(it -> it.by().equals("ana"));
   }
@@ -164,13 +196,15 @@ class TeamGatewayTest {
   private static OidcSettings settings(String more) throws IOException {
     Files.writeString(dir.resolve("secret"), SECRET + "\n");
     String text = "\uFEFFissuer = %s\nclient-id = causeline\nclient-secret-file = secret\n%s";
-    return OidcSettings.read(Files.writeString(dir.resolve("oidc.conf"), text.formatted(issuer(), more)));
+    return OidcSettings.read(
+        Files.writeString(dir.resolve("oidc.conf"), text.formatted(issuer(), more)));
   }
 
   private static HttpResponse<String> signIn(String fault, String screen) throws Exception {
     HttpResponse<String> begun = get("auth/login?to=" + screen);
     idToken = token(fault, fault.equals("nonce") ? "another" : parameter(begun, "nonce"), "docks");
-    return get("auth/callback?code=c&state=" + parameter(begun, "state"), "Cookie", cookie(begun, ""));
+    return get(
+        "auth/callback?code=c&state=" + parameter(begun, "state"), "Cookie", cookie(begun, ""));
   }
 
   private static String token(String fault, String nonce, String group) throws JOSEException {
@@ -225,7 +259,8 @@ class TeamGatewayTest {
   }
 
   private static HttpRequest.Builder request(String path, String... headers) {
-    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.port() + "/" + path));
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.port() + "/" + path));
     return headers.length == 0 ? request : request.headers(headers);
   }
 

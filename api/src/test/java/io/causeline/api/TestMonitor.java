@@ -1,7 +1,6 @@
 package io.causeline.api;
 
 import io.causeline.api.server.ApiServer;
-import io.causeline.report.NodeState;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
@@ -11,6 +10,7 @@ import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.service.RaftLedger;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
@@ -169,7 +169,8 @@ public final class TestMonitor implements Backend, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> nodeGone(String name, Changes changes) {
-    List<NodeState> runs = ledger.view().roster().stream().filter(it -> it.name().equals(name)).toList();
+    List<NodeState> runs =
+        ledger.view().roster().stream().filter(it -> it.name().equals(name)).toList();
     if (runs.isEmpty()) {
       throw Refusal.notFound("no node has the name " + name);
     }

@@ -1,7 +1,5 @@
 package io.causeline.cli;
 
-import io.causeline.cli.operate.RevokeCommand;
-import io.causeline.cli.operate.AuditCommand;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.MonitorCommand;
 import io.causeline.cli.cluster.WarmUpCommand;
@@ -16,12 +14,14 @@ import io.causeline.cli.lab.VerifyCommand;
 import io.causeline.cli.lab.WatchCommand;
 import io.causeline.cli.operate.AgentCheckCommand;
 import io.causeline.cli.operate.AgentFlagCommand;
+import io.causeline.cli.operate.AuditCommand;
 import io.causeline.cli.operate.CredentialsCommand;
 import io.causeline.cli.operate.DemoCommand;
 import io.causeline.cli.operate.DownCommand;
 import io.causeline.cli.operate.MonitorsCommand;
 import io.causeline.cli.operate.NodesCommand;
 import io.causeline.cli.operate.RetentionCommand;
+import io.causeline.cli.operate.RevokeCommand;
 import io.causeline.cli.operate.SpoolCommand;
 import io.causeline.cli.operate.StatusCommand;
 import io.causeline.cli.operate.SwitchCommand;

@@ -1,8 +1,8 @@
 package io.causeline.ledger;
 
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A new text for one set. It was compiled with the other sets, so it holds only while they stay.

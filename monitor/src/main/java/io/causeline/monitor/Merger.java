@@ -1,8 +1,8 @@
 package io.causeline.monitor;
 
-import io.causeline.ledger.Author;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
+import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RefusedException;
@@ -105,7 +105,9 @@ final class Merger {
     var basis = new Basis(ThreadLocalRandom.current().nextLong(), seen, seen);
     try {
       new SetEditor(ledger)
-          .apply(new SetFile(set, set, text, text.isEmpty(), false), ledger.changes(basis, Author.MONITORS));
+          .apply(
+              new SetFile(set, set, text, text.isEmpty(), false),
+              ledger.changes(basis, Author.MONITORS));
     } catch (Refusal | RefusedException e) {
       if (e instanceof Refusal refusal && refusal.isUnavailable()) {
         throw e;

@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.rules.FieldsRead;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.engine.host.PastRule;
@@ -11,6 +10,7 @@ import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldRules;
+import io.causeline.rules.FieldsRead;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.rules.RuleSets;

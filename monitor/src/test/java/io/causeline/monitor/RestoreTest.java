@@ -65,7 +65,9 @@ class RestoreTest extends WithMonitors {
     eventually().until(() -> !client.recoverWithout(away).isEmpty());
     eventually().until(() -> client.readyMonitors().size() == 2);
     assertThat(client.reports()).isEmpty();
-    eventually().until(() -> client.audit(null, Long.MAX_VALUE, 1).get(0).action().equals("monitors recover"));
+    eventually()
+        .until(
+            () -> client.audit(null, Long.MAX_VALUE, 1).get(0).action().equals("monitors recover"));
     assertThat(client.audit(null, Long.MAX_VALUE, 9))
         .map(it -> it.action() + " " + it.detail())
         .containsOnlyOnce("monitors recover without " + away.get(0));

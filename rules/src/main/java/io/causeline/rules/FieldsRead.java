@@ -12,8 +12,8 @@ public final class FieldsRead {
   private FieldsRead() {}
 
   /**
-   * What the next rules read and the installed ones do not, such as {@code Pay.card.number}. A field
-   * that was hashed and no longer is counts as new.
+   * What the next rules read and the installed ones do not, such as {@code Pay.card.number}. A
+   * field that was hashed and no longer is counts as new.
    */
   public static List<String> added(Map<String, String> installedTexts, RuleSets next) {
     Set<String> added = of(next.all());

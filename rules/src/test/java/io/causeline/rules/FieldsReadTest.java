@@ -10,7 +10,8 @@ class FieldsReadTest {
   private static final String PAY = "rule a { never any sends Pay(card.number: c) }";
 
   private static List<String> added(String installed, String next) throws RuleException {
-    Map<String, String> texts = Map.of("own", installed, "other", "rule o { never any sends Go(id: i) }");
+    Map<String, String> texts =
+        Map.of("own", installed, "other", "rule o { never any sends Go(id: i) }");
     return FieldsRead.added(texts, RuleSets.compile(texts, "own", "f", next));
   }
 

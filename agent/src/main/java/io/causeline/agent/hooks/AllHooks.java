@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.streams.BatchHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
@@ -13,6 +12,7 @@ import io.causeline.agent.http.JdkClientHooks;
 import io.causeline.agent.http.JdkServerHooks;
 import io.causeline.agent.http.PlayHooks;
 import io.causeline.agent.kafka.KafkaHooks;
+import io.causeline.agent.streams.BatchHooks;
 import io.causeline.agent.streams.ElementHooks;
 import io.causeline.agent.streams.EndHooks;
 import io.causeline.agent.streams.SourceHooks;

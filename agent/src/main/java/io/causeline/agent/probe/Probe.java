@@ -1,14 +1,12 @@
 package io.causeline.agent.probe;
 
-import scala.runtime.BoxedUnit;
-import scala.runtime.AbstractPartialFunction;
-import java.util.function.Consumer;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.apache.pekko.actor.AbstractActorWithStash;
 import org.apache.pekko.actor.AbstractActorWithTimers;
 import org.apache.pekko.actor.ActorRef;
@@ -20,6 +18,8 @@ import org.apache.pekko.util.MessageBuffer;
 import scala.concurrent.ExecutionContext;
 import scala.concurrent.Future;
 import scala.concurrent.Promise;
+import scala.runtime.AbstractPartialFunction;
+import scala.runtime.BoxedUnit;
 
 /** A silent, local actor system that uses each feature of the framework that has a hook. */
 public final class Probe {

@@ -177,14 +177,16 @@ public final class ElementHooks {
   public static final class CrossBoundary {
     @OnMethodEnter
     public static void enter(@This StreamPart logic) {
-      if (logic.causelineFollowed() instanceof StreamStage stage && !BatchHooks.isSubscriber(logic)) {
+      if (logic.causelineFollowed() instanceof StreamStage stage
+          && !BatchHooks.isSubscriber(logic)) {
         stage.enterOnMessage(null);
       }
     }
 
     @OnMethodExit(onThrow = true)
     public static void exit(@This StreamPart logic) {
-      if (logic.causelineFollowed() instanceof StreamStage stage && !BatchHooks.isSubscriber(logic)) {
+      if (logic.causelineFollowed() instanceof StreamStage stage
+          && !BatchHooks.isSubscriber(logic)) {
         stage.leaveMessage();
       }
     }

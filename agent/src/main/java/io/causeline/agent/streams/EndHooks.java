@@ -82,7 +82,8 @@ public final class EndHooks {
   public static final class CrossBoundary {
     @OnMethodEnter
     public static void enter(@This StreamPart logic) {
-      if (logic.causelineFollowed() instanceof StreamStage stage && !BatchHooks.isSubscriber(logic)) {
+      if (logic.causelineFollowed() instanceof StreamStage stage
+          && !BatchHooks.isSubscriber(logic)) {
         stage.enterOnLastMessage();
       }
     }

@@ -48,7 +48,8 @@ public final class StreamHooks {
   private static final String PARTITIONED_RESULT = "stream.MapAsyncPartitioned$Holder";
   private static final String CONCATENATED_RESULT =
       "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource";
-  private static final String FLATTENED_RESULT = "stream.impl.fusing.InflightSources$InflightPendingFutureSource";
+  private static final String FLATTENED_RESULT =
+      "stream.impl.fusing.InflightSources$InflightPendingFutureSource";
 
   private StreamHooks() {}
 

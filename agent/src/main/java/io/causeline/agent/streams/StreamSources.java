@@ -67,7 +67,8 @@ final class StreamSources {
 
   static boolean anyIsOutside(Object[] stages) {
     for (Object stage : stages) {
-      int inlets = (Integer) Objects.requireNonNull(Reflect.read(INLETS.get(stage.getClass()), stage));
+      int inlets =
+          (Integer) Objects.requireNonNull(Reflect.read(INLETS.get(stage.getClass()), stage));
       if (inlets == 0 ? isOutside(stage) : appendsFromOutside(stage)) {
         return true;
       }
@@ -75,7 +76,9 @@ final class StreamSources {
     return false;
   }
 
-  /** Pekko 2 runs no source for {@code concatLazy}, but a stage that takes the source's elements. */
+  /**
+   * Pekko 2 runs no source for {@code concatLazy}, but a stage that takes the source's elements.
+   */
   static boolean appendsFromOutside(Object stage) {
     String name = nameOf(stage);
     return name.startsWith("stream.impl.JavaStreamConcat")
@@ -198,12 +201,16 @@ final class StreamSources {
   /** One that repeats an element or reads a collection, or a journal's query. */
   private static boolean isKnownFunction(Object function) {
     String name = nameOf(function);
-    return name.startsWith("stream.scaladsl.Source$") || name.startsWith("stream.scaladsl.FlowOps$") || name.startsWith("persistence.");
+    return name.startsWith("stream.scaladsl.Source$")
+        || name.startsWith("stream.scaladsl.FlowOps$")
+        || name.startsWith("persistence.");
   }
 
   private static boolean isStreams(Object publisher) {
     String name = nameOf(publisher);
-    return name.endsWith("$OutputBoundaryPublisher") || name.equals("stream.impl.ActorPublisher") || name.equals("stream.impl.FanoutPublisherBridgePublisher");
+    return name.endsWith("$OutputBoundaryPublisher")
+        || name.equals("stream.impl.ActorPublisher")
+        || name.equals("stream.impl.FanoutPublisherBridgePublisher");
   }
 
   /** A running stage is an inner object of the one that the application made. */

@@ -166,7 +166,8 @@ public final class StreamStage {
   public void enterOnMessage(@Nullable ElementCauses own) {
     actor.beginStages();
     enter();
-    Objects.requireNonNull(boundary).add(!isRunning() ? UNKNOWN : own != null ? own : actor.ofStep());
+    Objects.requireNonNull(boundary)
+        .add(!isRunning() ? UNKNOWN : own != null ? own : actor.ofStep());
   }
 
   /** The same for the stream's end. */

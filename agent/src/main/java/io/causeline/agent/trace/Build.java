@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param scala "2.12", "2.13" or "3"
  */
 public record Build(String product, String version, String scala) {
-  private static final Pattern KNOWN = Pattern.compile("Pekko (1\\.[0-7]\\..*|2\\.0\\.\\d+)|Akka 2\\.6\\..*");
+  private static final Pattern KNOWN =
+      Pattern.compile("Pekko (1\\.[0-7]\\..*|2\\.0\\.\\d+)|Akka 2\\.6\\..*");
 
   /** Its hooks name lambdas and anonymous classes by numbers, which any release may change. */
   private static final String KNOWN_FOR_SCALA_3 = "Pekko 1.1.5";

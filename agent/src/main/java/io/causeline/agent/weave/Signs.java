@@ -95,7 +95,9 @@ final class Signs {
               entry("persistence.typed.state.", "persistence.typed.state.RecoveryCompleted"),
               entry("stream.MapAsyncPartitioned", "stream.MapAsyncPartitioned"),
               entry("stream.impl.BoundedSourceQueueStage", "stream.BoundedSourceQueue"),
-              entry("stream.impl.fusing.FlattenConcat", "stream.impl.fusing.FlattenConcat !" + BATCHES),
+              entry(
+                  "stream.impl.fusing.FlattenConcat",
+                  "stream.impl.fusing.FlattenConcat !" + BATCHES),
               entry("stream.impl.fusing.InflightSources", BATCHES),
               entry("stream.impl.FanoutPublisherBridge", BATCHES),
               entry("stream.stage.GraphStageLogic$StageActor$LazyDispatch", BATCHES),

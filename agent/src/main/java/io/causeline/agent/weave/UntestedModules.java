@@ -34,7 +34,8 @@ public final class UntestedModules {
           "stream",
           "util");
 
-  private static final Set<String> TESTED_IN_PEKKO_2 = Set.of("pekko-cluster", "pekko-persistence", "pekko-serialization-jackson");
+  private static final Set<String> TESTED_IN_PEKKO_2 =
+      Set.of("pekko-cluster", "pekko-persistence", "pekko-serialization-jackson");
 
   /** Other modules that lie in those packages. */
   private static final List<String> WITHIN =

@@ -1,18 +1,18 @@
 package io.causeline.api.server;
 
-import io.causeline.api.Guard;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Backend;
+import io.causeline.api.Guard;
 import io.causeline.api.PageAddress;
 import io.causeline.api.Refusal;
 import io.causeline.api.webhook.Webhooks;
-import java.util.List;
-import io.javalin.http.HandlerType;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.javalin.Javalin;
+import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one monitor's HTTP API, web page and metrics, and calls its webhooks. */
@@ -74,7 +74,11 @@ public final class ApiServer implements AutoCloseable {
   public List<String> postedPaths() {
     return server.unsafe.internalRouter.allHttpHandlers().stream()
         .map(it -> it.endpoint)
-        .filter(it -> it.method.isHttpMethod() && !it.method.equals(HandlerType.GET) && !it.method.equals(HandlerType.HEAD))
+        .filter(
+            it ->
+                it.method.isHttpMethod()
+                    && !it.method.equals(HandlerType.GET)
+                    && !it.method.equals(HandlerType.HEAD))
         .map(it -> it.path)
         .toList();
   }

@@ -1,11 +1,11 @@
 package io.causeline.api.server;
 
-import io.causeline.api.Guard;
-import io.causeline.api.Requests;
-import io.causeline.api.Query;
 import io.causeline.api.Caller;
-import io.causeline.api.SetFile;
+import io.causeline.api.Guard;
+import io.causeline.api.Query;
 import io.causeline.api.Refusal;
+import io.causeline.api.Requests;
+import io.causeline.api.SetFile;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.javalin.config.RoutesConfig;
@@ -31,7 +31,8 @@ final class AuditRoutes {
 
   private void list(Context http) {
     String set = Query.text(http, "set");
-    long before = Query.number("before", Query.text(http, "before"), Long.MAX_VALUE, 1, Long.MAX_VALUE);
+    long before =
+        Query.number("before", Query.text(http, "before"), Long.MAX_VALUE, 1, Long.MAX_VALUE);
     http.json(
         ledger
             .archive()
@@ -61,7 +62,8 @@ final class AuditRoutes {
     for (var certificate : request.certificates()) {
       Caller.checked("a name", certificate.name());
       if (!certificate.serial().matches("0|[1-9a-f][0-9a-f]{0,63}")) {
-        throw Refusal.badInput("a serial number has lower-case hexadecimal digits, and no leading 0");
+        throw Refusal.badInput(
+            "a serial number has lower-case hexadecimal digits, and no leading 0");
       } else if (certificate.serial().equals(Caller.of(http).serial())) {
         throw Refusal.badInput("a certificate cannot revoke itself; use another admin's");
       }

@@ -1,10 +1,10 @@
 package io.causeline.api.server;
 
-import io.causeline.api.Caller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Backend;
+import io.causeline.api.Caller;
 import io.causeline.api.Query;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;

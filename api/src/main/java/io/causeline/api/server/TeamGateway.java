@@ -1,13 +1,12 @@
 package io.causeline.api.server;
 
-import io.causeline.api.StudiesClient;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.api.ApiClient;
+import io.causeline.api.Caller;
 import io.causeline.api.Guard;
 import io.causeline.api.Query;
-import io.causeline.api.Caller;
 import io.causeline.api.Refusal;
-import io.causeline.api.ApiClient;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.api.StudiesClient;
 import io.causeline.api.signin.OidcSettings;
 import io.causeline.api.signin.Person;
 import io.causeline.api.signin.SignIn;
@@ -65,7 +64,8 @@ public final class TeamGateway implements AutoCloseable {
         || url.getRawQuery() != null
         || url.getRawFragment() != null
         || url.getRawUserInfo() != null) {
-      throw Refusal.badInput("--public-url has only a host and a port, as https://causeline.example");
+      throw Refusal.badInput(
+          "--public-url has only a host and a port, as https://causeline.example");
     }
     return (url.getScheme() + "://" + url.getRawAuthority())
         .toLowerCase(Locale.ROOT)
@@ -79,7 +79,8 @@ public final class TeamGateway implements AutoCloseable {
 
   private void change(Context http) throws IOException {
     Person person = signIn.senderOf(http);
-    ApiClient theirs = cluster.speakingFor(person.name(), person.sets()).noting(Caller.noteOf(http));
+    ApiClient theirs =
+        cluster.speakingFor(person.name(), person.sets()).noting(Caller.noteOf(http));
     JsonNode body = WriteRoutes.body(http, JsonNode.class);
     http.contentType("application/json").result(theirs.write(WebGateway.pathOf(http), body));
   }

@@ -1,9 +1,7 @@
 package io.causeline.api.server;
 
-import io.causeline.api.Guard;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
-import io.javalin.http.Handler;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.UnavailableException;
@@ -13,15 +11,14 @@ import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinBindException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
@@ -88,7 +85,13 @@ public final class WebServer {
               .json(new Requests.Failure("internal error; the server's log has the cause"));
         });
     routes.exception(Refusal.class, (cause, http) -> refuse(http, cause.httpStatus(), cause));
-    routes.exception(RefusedException.class, (cause, http) -> refuse(http, String.valueOf(cause.getMessage()).startsWith(Author.NOT_ALLOWED) ? 403 : 400, cause));
+    routes.exception(
+        RefusedException.class,
+        (cause, http) ->
+            refuse(
+                http,
+                String.valueOf(cause.getMessage()).startsWith(Author.NOT_ALLOWED) ? 403 : 400,
+                cause));
     routes.exception(UnavailableException.class, (cause, http) -> refuse(http, 503, cause));
     routes.exception(
         HttpResponseException.class, (cause, http) -> refuse(http, cause.getStatus(), cause));

@@ -1,7 +1,5 @@
 package io.causeline.api.server;
 
-import io.causeline.api.Caller;
-import io.causeline.ledger.Author;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
@@ -11,9 +9,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import io.causeline.api.Backend;
+import io.causeline.api.Caller;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
 import io.causeline.api.Switch;
+import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
@@ -114,7 +114,8 @@ final class WriteRoutes {
     long outage = numbers(http, "outage", Set.of(1))[0];
     List<String> lost = body(http, Requests.Recover.class).lost();
     answer(http, ledger.recoverWithout(lost, outage));
-    ledger.note(author, "monitors recover", lost.isEmpty() ? "" : "without " + String.join(", ", lost));
+    ledger.note(
+        author, "monitors recover", lost.isEmpty() ? "" : "without " + String.join(", ", lost));
   }
 
   private static CompletableFuture<?> expect(Requests.Expected node, Changes to) {
@@ -186,7 +187,10 @@ final class WriteRoutes {
                   ? new Basis(ThreadLocalRandom.current().nextLong(), named[0], named[0])
                   : new Basis(named[0], named[1], named[2]);
           try {
-            answer(http, request.carryOut(http, body(http, type), ledger.changes(basis, Caller.authorOf(http))));
+            answer(
+                http,
+                request.carryOut(
+                    http, body(http, type), ledger.changes(basis, Caller.authorOf(http))));
           } catch (OvertakenException e) {
             throw new Refusal(409, String.valueOf(e.getMessage()));
           }

@@ -71,7 +71,8 @@ final class Provider {
     try {
       metadata = OIDCProviderMetadata.resolve(issuer, TIMEOUT_MILLIS, TIMEOUT_MILLIS);
     } catch (GeneralException | IOException e) {
-      throw Refusal.unavailable("cannot read the provider's settings at " + issuer + ": " + e.getMessage());
+      throw Refusal.unavailable(
+          "cannot read the provider's settings at " + issuer + ": " + e.getMessage());
     }
     OidcSettings.secure("the provider's token endpoint", "" + metadata.getTokenEndpointURI());
     URI keys = OidcSettings.secure("the provider's address for keys", "" + metadata.getJWKSetURI());
@@ -83,7 +84,8 @@ final class Provider {
     idTokens = new IDTokenValidator(issuer, client, signers, null);
     bearerTokens.setJWSKeySelector(signers);
     bearerTokens.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
     bearerTokens.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
             settings.clientId(),
@@ -105,10 +107,13 @@ final class Provider {
 
   /** Redeems the code with which the browser has come back. */
   Person finish(Attempt attempt, String code) {
-    var grant = new AuthorizationCodeGrant(new AuthorizationCode(code), callback, attempt.verifier());
+    var grant =
+        new AuthorizationCodeGrant(new AuthorizationCode(code), callback, attempt.verifier());
     var own = new ClientSecretBasic(client, new Secret(settings.clientSecret()));
     HTTPRequest request =
-        new TokenRequest.Builder(metadata.getTokenEndpointURI(), own, grant).build().toHTTPRequest();
+        new TokenRequest.Builder(metadata.getTokenEndpointURI(), own, grant)
+            .build()
+            .toHTTPRequest();
     request.setConnectTimeout(TIMEOUT_MILLIS);
     request.setReadTimeout(TIMEOUT_MILLIS);
     request.setFollowRedirects(false);
@@ -119,7 +124,8 @@ final class Provider {
       } else if (given.getOIDCTokens().getIDToken() == null) {
         throw refused("the provider gave no ID token");
       }
-      return person(idTokens.validate(given.getOIDCTokens().getIDToken(), attempt.nonce()).toJWTClaimsSet());
+      return person(
+          idTokens.validate(given.getOIDCTokens().getIDToken(), attempt.nonce()).toJWTClaimsSet());
     } catch (IOException | KeySourceException e) {
       throw unreachable(e);
     } catch (BadJOSEException | JOSEException | ParseException e) {
@@ -144,7 +150,8 @@ final class Provider {
         claims.getClaim(settings.nameClaim()) instanceof String name && !name.isBlank()
             ? name
             : claims.getSubject(),
-        (groups instanceof List<?> many ? many : List.of(groups)).stream().map(String::valueOf).toList());
+        (groups instanceof List<?> many ? many : List.of(groups))
+            .stream().map(String::valueOf).toList());
   }
 
   private static Refusal refused(@Nullable String cause) {

@@ -27,7 +27,9 @@ public final class SignIn {
   private final Sessions sessions;
   private final boolean secure;
 
-  /** Reads the provider's settings. {@code root} is the page's public address, ending in a slash. */
+  /**
+   * Reads the provider's settings. {@code root} is the page's public address, ending in a slash.
+   */
   public SignIn(OidcSettings settings, URI root, InstantSource clock) throws IOException {
     this.root = root;
     provider = new Provider(settings, root.resolve("auth/callback"));
@@ -76,7 +78,9 @@ public final class SignIn {
     } catch (Refusal refusal) {
       http.status(refusal.httpStatus())
           .contentType("text/plain; charset=utf-8")
-          .result("You are not signed in: %s.%nTo try again, open %s".formatted(refusal.getMessage(), root));
+          .result(
+              "You are not signed in: %s.%nTo try again, open %s"
+                  .formatted(refusal.getMessage(), root));
     }
   }
 
@@ -93,7 +97,8 @@ public final class SignIn {
       throw Refusal.unauthenticated("the provider answered " + http.queryParam("error"));
     }
     String[] parts = kept.split("\\.", -1);
-    var attempt = new Provider.Attempt(new State(state), new Nonce(parts[0]), new CodeVerifier(parts[1]));
+    var attempt =
+        new Provider.Attempt(new State(state), new Nonce(parts[0]), new CodeVerifier(parts[1]));
     setCookie(http, "session", sessions.begin(provider.finish(attempt, code)), Sessions.LIFETIME);
     return new Base64URL(parts[2]).decodeToString();
   }

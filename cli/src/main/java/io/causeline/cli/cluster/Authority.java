@@ -1,7 +1,5 @@
 package io.causeline.cli.cluster;
 
-import org.bouncycastle.asn1.x500.style.BCStyle;
-import org.bouncycastle.asn1.x500.X500NameBuilder;
 import io.causeline.api.Refusal;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -27,6 +25,8 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -130,7 +130,8 @@ public final class Authority {
     writePem(home.resolve(Credentials.AUTHORITY_FILE), sign(draft, keys.getPrivate()));
   }
 
-  private X509CertificateHolder issue(Access role, X500Name name, Duration lifetime, Path folder, List<String> monitorHosts)
+  private X509CertificateHolder issue(
+      Access role, X500Name name, Duration lifetime, Path folder, List<String> monitorHosts)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     X509v3CertificateBuilder draft =
         draft(certificate.getSubject(), name, lifetime, newKeys(folder))
@@ -196,7 +197,8 @@ public final class Authority {
     return keys;
   }
 
-  private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, Duration lifetime, KeyPair keys)
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, Duration lifetime, KeyPair keys)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(

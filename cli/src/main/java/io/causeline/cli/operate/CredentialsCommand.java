@@ -1,7 +1,5 @@
 package io.causeline.cli.operate;
 
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.Authority;
 import io.causeline.cli.cluster.Secrets;
@@ -16,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -93,7 +93,8 @@ public final class CredentialsCommand implements Callable<Integer> {
       case MONITOR -> "every monitor";
       case AGENT -> "every application node; it can only send records";
       case READER -> "tools that read reports, gaps and metrics";
-      case ADMIN -> "tools that also change rules and the cluster. People get their own with --person";
+      case ADMIN ->
+          "tools that also change rules and the cluster. People get their own with --person";
       case WITNESS -> "causeline witness; it can only read the status, and announce and end nodes";
     };
   }

@@ -28,7 +28,11 @@ final class PersonOptions {
   @Option(names = "--admin", description = "They may change everything.")
   boolean admin;
 
-  @Option(names = "--set", paramLabel = "NAME", split = ",", description = "They may change this set.")
+  @Option(
+      names = "--set",
+      paramLabel = "NAME",
+      split = ",",
+      description = "They may change this set.")
   List<String> sets = new ArrayList<>();
 
   @Option(names = "--days", paramLabel = "N", description = "How long they last. Default: 7.")

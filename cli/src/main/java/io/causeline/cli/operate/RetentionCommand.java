@@ -1,10 +1,10 @@
 package io.causeline.cli.operate;
 
-import io.causeline.cli.cluster.ChangeOptions;
 import static java.util.Objects.requireNonNullElse;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.StorageUse;
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Size;

@@ -21,7 +21,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "revoke", description = "Make the monitors refuse a person's or a tool's certificates.")
+@Command(
+    name = "revoke",
+    description = "Make the monitors refuse a person's or a tool's certificates.")
 public final class RevokeCommand implements Callable<Integer> {
   @Mixin ChangeOptions cluster;
 
@@ -50,7 +52,9 @@ public final class RevokeCommand implements Callable<Integer> {
       return List.of(path);
     }
     try (Stream<Path> all = Files.list(path)) {
-      return all.filter(it -> it.getFileName().toString().matches("cert.*\\.pem")).sorted().toList();
+      return all.filter(it -> it.getFileName().toString().matches("cert.*\\.pem"))
+          .sorted()
+          .toList();
     }
   }
 
@@ -64,7 +68,9 @@ public final class RevokeCommand implements Callable<Integer> {
     Access role = Credentials.accessOf(certificate);
     if (role == Access.AGENT || role == Access.MONITOR) {
       throw Refusal.badInput(
-          "only a new authority shuts out an agent's or a monitor's certificate, as " + file + " is");
+          "only a new authority shuts out an agent's or a monitor's certificate, as "
+              + file
+              + " is");
     }
     return new Revocation(
         Credentials.serialOf(certificate),

@@ -1,8 +1,8 @@
 package io.causeline.cli.operate;
 
-import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.Refusal;
 import io.causeline.api.Switch;
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import java.io.IOException;

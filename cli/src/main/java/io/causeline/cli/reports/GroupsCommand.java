@@ -46,10 +46,7 @@ public final class GroupsCommand {
   @Command(
       name = "resolve",
       description = "Say that it is fixed. A later violation alerts as a regression.")
-  int resolve(
-      @Mixin ChangeOptions cluster,
-      @Mixin Group group)
-      throws IOException {
+  int resolve(@Mixin ChangeOptions cluster, @Mixin Group group) throws IOException {
     String id = cluster.client().resolveGroup(group.id, cluster.note);
     Out.line("Resolved the group " + id + ". It alerts if it comes back");
     return Exit.OK;

@@ -1,24 +1,24 @@
 package io.causeline.cli.reports;
 
-import io.causeline.api.server.TeamGateway;
-import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.cli.cluster.RoleFolder;
-import io.causeline.api.signin.OidcSettings;
-import java.time.InstantSource;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.api.server.TeamGateway;
 import io.causeline.api.server.WebGateway;
+import io.causeline.api.signin.OidcSettings;
 import io.causeline.cli.cluster.ClusterOptions;
+import io.causeline.cli.cluster.RoleFolder;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
+import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -80,7 +80,8 @@ public final class WebCommand implements Callable<Integer> {
       throw Refusal.badInput(team.settings + " names admins, so web needs an admin's credentials");
     }
     var listen = new InetSocketAddress(team.bind, port);
-    try (var gateway = new TeamGateway(client, listen, team.publicUrl, settings, InstantSource.system())) {
+    try (var gateway =
+        new TeamGateway(client, listen, team.publicUrl, settings, InstantSource.system())) {
       Out.line("Serving " + team.publicUrl + " on port " + gateway.port());
       new CountDownLatch(1).await();
     }

@@ -1,7 +1,7 @@
 package io.causeline.cli.reports;
 
-import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.WebhookInfo;
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;

@@ -1,12 +1,12 @@
 package io.causeline.cli.rules;
 
-import io.causeline.rules.FieldsRead;
 import io.causeline.api.ApiClient;
 import io.causeline.api.SetFile;
 import io.causeline.api.Status;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
 import io.causeline.rules.Clause;
+import io.causeline.rules.FieldsRead;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;

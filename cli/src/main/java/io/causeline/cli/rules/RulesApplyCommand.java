@@ -1,8 +1,8 @@
 package io.causeline.cli.rules;
 
-import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Sighting;

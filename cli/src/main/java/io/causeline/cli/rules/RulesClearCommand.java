@@ -1,7 +1,7 @@
 package io.causeline.cli.rules;
 
-import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.api.ApiClient;
+import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.rules.RuleException;

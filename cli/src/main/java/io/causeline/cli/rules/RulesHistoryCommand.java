@@ -1,10 +1,10 @@
 package io.causeline.cli.rules;
 
-import io.causeline.cli.terminal.Text;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Table;
+import io.causeline.cli.terminal.Text;
 import io.causeline.ledger.SetVersion;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
@@ -32,7 +32,11 @@ final class RulesHistoryCommand implements Callable<Integer> {
     Table table = new Table("version", "applied", "by", "rules");
     for (SetVersion it : versions) {
       String rules = it.rules().isEmpty() ? "(cleared)" : String.join(", ", it.rules());
-      table.row(it.version(), it.appliedAt().truncatedTo(ChronoUnit.SECONDS), Text.author(it.by(), it.via()), Text.change(rules, it.note(), it.reads()));
+      table.row(
+          it.version(),
+          it.appliedAt().truncatedTo(ChronoUnit.SECONDS),
+          Text.author(it.by(), it.via()),
+          Text.change(rules, it.note(), it.reads()));
     }
     Out.lines(
         versions.isEmpty()

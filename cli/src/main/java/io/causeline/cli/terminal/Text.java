@@ -1,10 +1,10 @@
 package io.causeline.cli.terminal;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps users' text from acting on a terminal. */
 public final class Text {

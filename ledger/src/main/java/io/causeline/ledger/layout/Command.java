@@ -1,17 +1,17 @@
 package io.causeline.ledger.layout;
 
-import io.causeline.ledger.Revocation;
-import io.causeline.ledger.Author;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;

@@ -1,11 +1,11 @@
 package io.causeline.ledger.service;
 
-import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;

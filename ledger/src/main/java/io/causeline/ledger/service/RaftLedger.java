@@ -24,7 +24,6 @@ import io.causeline.ledger.group.Position;
 import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.SubstituteGaps;
-import java.util.concurrent.ConcurrentHashMap;
 import io.causeline.ledger.membership.Observer;
 import io.causeline.ledger.membership.Removals;
 import io.causeline.ledger.membership.Supervisor;
@@ -59,6 +58,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -280,7 +280,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       @Override
       CompletableFuture<Done> change(String subject, Command command) {
         return vet(command)
-            .thenCompose(sound -> write(new Command.Change(basis, subject, command, author), WRITE_MILLIS))
+            .thenCompose(
+                sound -> write(new Command.Change(basis, subject, command, author), WRITE_MILLIS))
             .thenCompose(outcome -> removeIfReplacedDead(command, outcome))
             .thenCompose(RaftLedger.this::acknowledge);
       }
@@ -571,7 +572,9 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       for (String name : known.membership().leaving().keySet()) {
         long seen = known.lastChange();
         var basis = new Basis(ThreadLocalRandom.current().nextLong(), seen, seen);
-        var removal = new Command.Change(basis, "monitor " + name, new Command.Dismiss(name), Author.MONITORS);
+        var removal =
+            new Command.Change(
+                basis, "monitor " + name, new Command.Dismiss(name), Author.MONITORS);
         var checks = new Removals(peers, supervisor::leader);
         CompletableFuture<?> next =
             checks

@@ -1,7 +1,7 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.Codec;
 import io.causeline.ledger.AuditEntry;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;

@@ -1,10 +1,10 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.layout.Command;
-import io.causeline.ledger.layout.Layout;
-import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.layout.Command;
-import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Revocation;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
 import java.net.URI;
 import java.util.List;
 import java.util.Locale;
@@ -47,13 +47,16 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
     } else if (command instanceof Command.MarkGroup wish) {
       String rule = GroupMarks.ruleOf(wish.group(), writing);
       String verb =
-          wish.state() == null ? "reopen" : wish.state() == GroupMark.State.MUTED ? "mute" : "resolve";
+          wish.state() == null
+              ? "reopen"
+              : wish.state() == GroupMark.State.MUTED ? "mute" : "resolve";
       String time = wish.seconds() == 0 ? "" : ", for " + time(wish.seconds());
       return new Deed("groups " + verb, setOf(rule, rules), wish.group() + " of " + rule + time);
     } else if (command instanceof Command.AddWebhook add) {
       List<StoredWebhook> all = state.webhooks.all();
       return ofWebhook(
-          "add", all.stream().filter(add.webhook()::hasSetAndUrlOf).findAny().orElse(add.webhook()));
+          "add",
+          all.stream().filter(add.webhook()::hasSetAndUrlOf).findAny().orElse(add.webhook()));
     } else if (command instanceof Command.RemoveWebhook remove) {
       return state.webhooks.all().stream()
           .filter(it -> it.id().equals(remove.id()))
@@ -94,7 +97,8 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
     } else if (command instanceof Command.Dismiss dismiss) {
       return new Deed("monitors remove", null, dismiss.name());
     } else if (command instanceof Command.Revoke revoke) {
-      return new Deed("revoke", null, listed(revoke.certificates().stream().map(Deed::name).toList()));
+      return new Deed(
+          "revoke", null, listed(revoke.certificates().stream().map(Deed::name).toList()));
     }
     return new Deed(command.getClass().getSimpleName(), null, subject);
   }

@@ -1,10 +1,10 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.layout.Command;
-import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Revocation;
+import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.Command;
 import io.causeline.report.Times;
 import java.time.Duration;
 import java.util.HashMap;
@@ -38,7 +38,11 @@ final class OperatorsChange {
     long value = effect.getAsLong();
     if (!isSameText) {
       boolean hasOwnNote = author.note() == null && change.command() instanceof Command.MarkGroup;
-      Audit.add(hasOwnNote ? author.noting(((Command.MarkGroup) change.command()).note()) : author, deed, state.head, writing);
+      Audit.add(
+          hasOwnNote ? author.noting(((Command.MarkGroup) change.command()).note()) : author,
+          deed,
+          state.head,
+          writing);
       if (change.command() instanceof Command.EditSet wish) {
         SetHistory.sign(writing, wish.edit(), author);
       }

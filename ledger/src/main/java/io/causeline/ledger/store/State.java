@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import java.util.function.LongSupplier;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Codec;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package io.causeline.ledger.membership;
 
-import io.causeline.ledger.Author;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
@@ -38,13 +38,22 @@ class LateChangeTest {
 
       // It was sent side by side with the first, which no client can have heard of yet.
       ledger.changes(new Basis(2, read, read), Author.MONITORS).switchNode("a", false).get();
-      assertThatThrownBy(() -> ledger.changes(new Basis(3, read, read), Author.MONITORS).switchFleet(true).get())
+      assertThatThrownBy(
+              () ->
+                  ledger.changes(new Basis(3, read, read), Author.MONITORS).switchFleet(true).get())
           .hasCauseInstanceOf(OvertakenException.class);
       now.addAndGet(1_000_000);
       assertThatThrownBy(
-              () -> ledger.changes(new Basis(4, read, read), Author.MONITORS).switchNode("b", false).get())
+              () ->
+                  ledger
+                      .changes(new Basis(4, read, read), Author.MONITORS)
+                      .switchNode("b", false)
+                      .get())
           .hasCauseInstanceOf(UnavailableException.class);
-      ledger.changes(new Basis(4, read, ledger.latestChange()), Author.MONITORS).switchNode("c", false).get();
+      ledger
+          .changes(new Basis(4, read, ledger.latestChange()), Author.MONITORS)
+          .switchNode("c", false)
+          .get();
       assertThat(ledger.view().nodesOff()).containsOnly("a", "c");
       assertThat(ledger.view().fleetOff()).isTrue();
 
@@ -67,7 +76,10 @@ class LateChangeTest {
       cluster.recover(0, "may have been lost");
       cluster.awaitReady();
 
-      Changes late = cluster.get(0).changes(new Basis(1, read, cluster.get(0).latestChange()), Author.MONITORS);
+      Changes late =
+          cluster
+              .get(0)
+              .changes(new Basis(1, read, cluster.get(0).latestChange()), Author.MONITORS);
 
       assertThatThrownBy(() -> late.switchFleet(false).get())
           .hasCauseInstanceOf(OvertakenException.class);

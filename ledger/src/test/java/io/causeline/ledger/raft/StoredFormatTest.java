@@ -1,12 +1,12 @@
 package io.causeline.ledger.raft;
 
-import io.causeline.ledger.Basis;
-import io.causeline.ledger.AuditEntry;
-import io.causeline.ledger.Author;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.causeline.ledger.AuditEntry;
+import io.causeline.ledger.Author;
+import io.causeline.ledger.Basis;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.NamedSet;

@@ -1,6 +1,5 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
@@ -8,6 +7,7 @@ import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;

@@ -1,6 +1,5 @@
 package io.causeline.wire.protocol;
 
-import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +19,7 @@ import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -141,7 +141,8 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
         }
       }
     }
-    throw new SSLPeerUnverifiedException("the certificate names no role: " + subjectOf(certificate));
+    throw new SSLPeerUnverifiedException(
+        "the certificate names no role: " + subjectOf(certificate));
   }
 
   /** Its holder's name: the {@code CN}, or else the whole subject. */
@@ -187,8 +188,7 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     return store;
   }
 
-  public static Certificate[] certificates(Path file)
-      throws IOException, GeneralSecurityException {
+  public static Certificate[] certificates(Path file) throws IOException, GeneralSecurityException {
     try (InputStream in = Files.newInputStream(file)) {
       var all = CertificateFactory.getInstance("X.509").generateCertificates(in);
       if (all.isEmpty()) {

@@ -57,7 +57,10 @@ public final class LocalUser {
   /** The two ends of a connection that was accepted. */
   public record Accepted(InetSocketAddress client, InetSocketAddress server) {}
 
-  /** Throws unless a trusted user holds the client's end of a connection that was accepted, and gives that user. */
+  /**
+   * Throws unless a trusted user holds the client's end of a connection that was accepted, and
+   * gives that user.
+   */
   public static long requireClient(InetSocketAddress client, InetSocketAddress server)
       throws IOException {
     Accepted connection = new Accepted(client, server);
