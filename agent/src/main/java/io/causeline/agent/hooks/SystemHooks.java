@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.UntestedModules;
 import io.causeline.agent.ProbeRunner;
 import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
@@ -15,6 +14,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.UntestedModules;
 import io.causeline.recorder.base.LastingClasses;
 import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.launch.Departure;

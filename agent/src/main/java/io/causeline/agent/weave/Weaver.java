@@ -2,7 +2,6 @@ package io.causeline.agent.weave;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
-import io.causeline.agent.trace.Node;
 import io.causeline.recorder.base.OwnThreads;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;

@@ -650,7 +650,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     if (problem == null) {
       readyAtNanos = System.nanoTime();
       tellRoom(voters);
-      for (Command.Noted noted : notes) {
+      for (Command.Noted noted : List.copyOf(notes)) {
         notes.remove(noted);
         var unused = enqueue(Codec.write(noted), Urgency.NOW);
       }
