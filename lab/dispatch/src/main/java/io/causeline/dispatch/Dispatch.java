@@ -216,7 +216,7 @@ public final class Dispatch implements Callable<Integer> {
       CoordinatedShutdown.get(system).runAll(CoordinatedShutdown.clusterLeavingReason());
     } else {
       awaitQuiet(site);
-      system.terminate();
+      site.end(system);
     }
     system.getWhenTerminated().toCompletableFuture().join();
     if (log != null) {

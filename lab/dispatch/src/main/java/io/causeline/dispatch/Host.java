@@ -77,6 +77,10 @@ final class Host implements Context {
   }
 
   void stopped() {
+    // Sharding asks an entity to stop when it moves or passivates it.
+    if (!stopping && !site.isEnding()) {
+      lane.signalled();
+    }
     lane.stop();
     site.liveActors().decrement();
   }

@@ -69,6 +69,11 @@ final class Lane {
     write(truth -> truth.aside(number, lastReceive));
   }
 
+  /** The framework tells the actor something, outside its steps. */
+  void signalled() {
+    write(truth -> truth.aside(number, EventIds.NONE));
+  }
+
   void deadLetter(long send) {
     write(truth -> truth.deadLetter(send));
   }

@@ -39,6 +39,7 @@ final class Site {
   private final CompletableFuture<ClusterSharding> sharding = new CompletableFuture<>();
   private final LongAdder steps = new LongAdder();
   private final LongAdder liveActors = new LongAdder();
+  private volatile boolean ending;
 
   Site(int index, World world, @Nullable TruthLog truth, boolean eventSourced, Races races) {
     this.races = races;
@@ -58,6 +59,9 @@ final class Site {
         context -> {
           localActors.put(Kind.GATEWAY, context.spawn(actor(Kind.GATEWAY, index), name(index)));
           localActors.put(Kind.PRINTER, context.spawn(Behaviors.stopped(), "printer"));
+          if (truth != null) {
+            context.spawn(LostLetters.loggedTo(truth), "lost-letters");
+          }
           startRegions(context.getSystem());
           return Behaviors.empty();
         });
@@ -66,6 +70,16 @@ final class Site {
   /** Returns once every kind of actor can be sent to. */
   void awaitRegions() {
     sharding.join();
+  }
+
+  /** Stops every actor at once, and hands no shard over. */
+  void end(ActorSystem<?> system) {
+    ending = true;
+    system.terminate();
+  }
+
+  boolean isEnding() {
+    return ending;
   }
 
   RecipientRef<Object> locate(Kind kind, long id) {

@@ -4,6 +4,7 @@ import io.causeline.workload.Message;
 import io.causeline.workload.TextIds;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.pekko.actor.typed.ActorRef;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,10 @@ record Tag(Message message, long truthId, boolean fromTimer, @Nullable ActorRef<
 
   /** Takes the tag off a message that is being handled, or is leaving this JVM. */
   static Tag detachFrom(Object told) {
-    return Objects.requireNonNull(IN_FLIGHT.remove(new Identity(told)));
+    return detachIfAny(told).orElseThrow();
+  }
+
+  static Optional<Tag> detachIfAny(Object told) {
+    return Optional.ofNullable(IN_FLIGHT.remove(new Identity(told)));
   }
 }
