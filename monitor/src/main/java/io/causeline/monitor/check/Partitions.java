@@ -28,6 +28,8 @@ final class Partitions {
   /** After a wait, checking leaps ahead of the checkpoints, and a takeover would replay it all. */
   private static final long OUTRUN_MICROS = Timing.PROMISE * 6 / 10;
 
+  private static final long PROGRESS_MICROS = Timing.PROMISE / 4;
+
   private final Keeper keeper;
   private final StoredSuspects suspects;
   private final FindingsQueue findingsQueue;
@@ -50,6 +52,8 @@ final class Partitions {
 
     /** How far its last checkpoint here reaches; 0 if it has had none since it was adopted. */
     long savedThrough;
+
+    long savedAt;
 
     long wholeBytes;
     long changeBytes;
@@ -126,10 +130,22 @@ final class Partitions {
             CheckpointSchedule.Pace.of(idle, loadPercent),
             engine.threads(),
             number -> all.get(number).wholeBytes > LARGE_BYTES,
-            number -> engine.holds(number) && admit(all.get(number)));
+            number ->
+                engine.holds(number)
+                    && isWorthSaving(all.get(number), engine.frontier(number), now)
+                    && admit(all.get(number)));
     if (!due.isEmpty()) {
+      due.forEach(number -> all.get(number).savedAt = now);
       take(engine, due);
     }
+  }
+
+  /** What a takeover must replay grows only with progress, and in a backlog that is slow. */
+  private static boolean isWorthSaving(Partition partition, long frontier, long now) {
+    return partition.wholeBytes <= LARGE_BYTES
+        || now - frontier < Timing.GIVING_WAY
+        || frontier - partition.savedThrough >= PROGRESS_MICROS
+        || now - partition.savedAt >= Timing.PROMISE;
   }
 
   private boolean admit(Partition partition) {

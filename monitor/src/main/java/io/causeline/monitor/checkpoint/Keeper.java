@@ -55,9 +55,6 @@ public final class Keeper {
   private static final int COPIED_BYTES_PER_MICRO = 8;
   private static final long COPIES_WAIT_MICROS_MAX = 3 * Timing.PROMISE;
 
-  /** While checking is late, large checkpoints must not crowd out the batches. */
-  private static final int LATE_BYTES_PER_MICRO = 24;
-
   private static final int MESSAGES_WAITING_MAX = 1_000;
 
   private final Surroundings around;
@@ -87,7 +84,7 @@ public final class Keeper {
   private long currentAt;
 
   private long nextCopyAt;
-  private long nextLatePullAt;
+  private int firstBackedUp;
 
   /** It was asked for on the monotonic clock, and begun at an {@link Absentees#time}. */
   private record Restore(CompletableFuture<List<Pages>> result, long askedAt, long begunAt) {}
@@ -112,7 +109,6 @@ public final class Keeper {
     pulled = queues.apply(HeapPool.Use.CHECKPOINTS_TO_RESTORE);
     currentAt = around.monotonic().getAsLong();
     nextCopyAt = currentAt;
-    nextLatePullAt = currentAt;
     absentees = new Absentees(currentAt);
   }
 
@@ -199,7 +195,10 @@ public final class Keeper {
       restore(chains, restore.getKey(), restore.getValue(), live, view);
     }
     currentAt = Surroundings.isLate(view) ? currentAt : now;
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+    // There may be no room for all pulls at once, so none must always come last.
+    firstBackedUp = (firstBackedUp + 1) % Keys.PARTITIONS;
+    for (int rank = 0; rank < Keys.PARTITIONS; rank++) {
+      int partition = (firstBackedUp + rank) % Keys.PARTITIONS;
       if (!restores.containsKey(partition)) {
         backUp(chains, partition, live, now);
       }
@@ -243,14 +242,7 @@ public final class Keeper {
       return;
     }
     boolean fresh = !chains.tip(partition).exists() && !pulls.containsKey(partition);
-    boolean paced = now != currentAt && !pulls.containsKey(partition);
-    boolean mayStart =
-        restores.isEmpty() && (!fresh || mayCopy(now)) && (!paced || now >= nextLatePullAt);
-    Pull pull = pull(chains, partition, live, mayStart);
-    if (paced && pull != null) {
-      nextLatePullAt =
-          Math.max(nextLatePullAt, now - Timing.RETRY) + pull.length / LATE_BYTES_PER_MICRO;
-    }
+    Pull pull = pull(chains, partition, live, restores.isEmpty() && (!fresh || mayCopy(now)));
     if (fresh && pull != null) {
       nextCopyAt = Math.max(nextCopyAt, now - Timing.RETRY) + pull.length / COPIED_BYTES_PER_MICRO;
     }

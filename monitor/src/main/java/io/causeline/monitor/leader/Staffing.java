@@ -34,6 +34,9 @@ public final class Staffing {
   /** Busy monitors are easily late with a heartbeat or a write, so they get this long. */
   private static final long STUMBLE_MICROS = Timing.NODE_SILENT;
 
+  /** While heartbeats are prompt, one that is not heard in an overload gets only this long. */
+  private static final long PAUSE_MICROS = Timing.RETRY / 2;
+
   /** After an outage the monitors do not all find the ledger at the same moment. */
   private static final long REGROUPING_MICROS = 2 * Timing.RETRY;
 
@@ -125,9 +128,10 @@ public final class Staffing {
         best.size() < MonitorState.COPIES || load >= BUSY_PERCENT || overloaded || regrouping;
     unfitSince.forEach(
         (name, since) -> {
-          // Under overload a monitor that is not heard is most likely starved, and not dead.
+          // One that is not heard may only be starved too, or be collecting the garbage of a burst.
           MonitorState standing = live.get(name);
-          boolean alive = standing != null || (overloaded && !signs.hasStopped.test(name));
+          boolean mayBeSlow = signs.isStarved || (overloaded && now - since < PAUSE_MICROS);
+          boolean alive = standing != null || (mayBeSlow && !signs.hasStopped.test(name));
           // One that has restarted is cold, and would hold up those that are under way.
           boolean cold =
               standing != null && standing.judging().held() == 0 && underWay && !regrouping;

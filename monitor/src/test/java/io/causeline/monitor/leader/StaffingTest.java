@@ -96,6 +96,14 @@ class StaffingTest {
   }
 
   @Test
+  void aSilentMonitorGetsOnlyAMomentWhileTheOthersAreBusyButNotStarved() {
+    ALL.forEach(name -> stands(name, 100));
+    live.remove("d");
+    assertThat(after(1)).isEqualTo(ALL);
+    assertThat(after(1)).containsExactly("a", "b", "c", "e");
+  }
+
+  @Test
   void aNewLeaderTakesOutOnlyTheDeadAndWaitsForThoseThatHaveYetToFindIt() {
     staffing.noteLeader("a", now);
     live.remove("e");
