@@ -137,6 +137,7 @@ public final class Engine {
     void start() {
       old = new ArchiveKeeper(config, pieces, () -> files, this, () -> {}, problem -> {});
       slices = new SliceOwner(config, this, old, this);
+      slices.onLinked(() -> hasMail = true);
       states = new RecentStates(config);
       keys = new KeyOwner(config, this, states);
     }
@@ -360,7 +361,7 @@ public final class Engine {
         for (boolean due = first || monitor.hasMail; due; busy = true) {
           monitor.hasMail = false;
           due = monitor.slices.tick(situation);
-          due |= monitor.old.tick();
+          due |= monitor.old.tick() || monitor.hasMail;
         }
       }
     }

@@ -53,6 +53,34 @@ class LinkedOnceTest {
   }
 
   @Test
+  void afterATakeoverASearchHasOnlyTheSlicesThatConcernItLinkedAgain() throws RuleException {
+    Scene scene = scene(64 << 20, false);
+    Entity clerk = scene.west.start("Clerk", 0);
+    clerk.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    Entity told = scene.east.start("Dock", 1);
+    Entity untold = scene.east.start("Dock", 2);
+    for (int slice = 1; slice <= BUSY_SLICES; slice++) {
+      if (slice == BUSY_SLICES - 3) {
+        told.receives(clerk.wakes().sends("word"));
+      }
+      told.wakes().sends("tick");
+      untold.wakes().sends("tick");
+      fillSlice(scene, slice);
+    }
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    linked = 0;
+    told.wakes().sends(new Release(7));
+    untold.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+    assertThat(scene.counts("paid").violated()).isEqualTo(1);
+    assertThat(linked).isLessThan(BUSY_SLICES / 10);
+  }
+
+  @Test
   void theRoomOfExpiredIndexesIsUsedAgain() throws RuleException {
     Scene scene = scene(1 << 18, true);
     int[] taken = new int[2];

@@ -304,7 +304,7 @@ public final class Exchange {
           frontiers.getMin() < stages.marks.allSentThrough(view, now) - Timing.WELL_IN_TIME;
       long nextSlice =
           Math.min(
-              Slices.of(Math.max(0, frontiers.getMax())) + stages.slicesAhead,
+              Slices.of(Math.max(0, frontiers.getMax())) + stages.slicesAhead(),
               Slices.of(now + Timing.RETRY / 2));
       share.follow(load, others, isLate, nextSlice, machine.monotonic());
     }

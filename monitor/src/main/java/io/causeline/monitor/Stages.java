@@ -82,7 +82,7 @@ public final class Stages {
   final Runaways runaways;
 
   final HeapPool heap;
-  final int slicesAhead;
+  private final EngineConfig engineLimits;
   private final ShownParts shownParts = new ShownParts();
   private final HeapPool.Share pieceIndex;
   private final Machine machine;
@@ -137,7 +137,7 @@ public final class Stages {
     runaways = new Runaways(around, machine.warningStore());
     lookout = new Lookout(around, runaways);
     searchMicros = engineConfig(false).searchMicros;
-    slicesAhead = engineConfig(false).slicesAhead;
+    engineLimits = engineConfig(false);
     recentStates = new RecentStates(engineConfig(false));
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
@@ -330,6 +330,10 @@ public final class Stages {
     if (!assignment.equals(before)) {
       keyLoop.wake();
     }
+  }
+
+  int slicesAhead() {
+    return engineLimits.slicesAhead(assignment);
   }
 
   private boolean keepsUp() {

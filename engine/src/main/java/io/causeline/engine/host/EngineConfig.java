@@ -69,6 +69,11 @@ public final class EngineConfig {
   /** How many slices a key owner asks for ahead of the one that it needs. */
   public int slicesAhead = 20;
 
+  /** That is for five monitors. More must each have as many at hand, or they would stand idle. */
+  public int slicesAhead(Owners owners) {
+    return slicesAhead * Math.max(5, owners.live().size()) / 5;
+  }
+
   /** With fewer witnesses that lie in earlier slices, the keys' own questions cost less. */
   public int witnessesWorthAsking = 32;
 

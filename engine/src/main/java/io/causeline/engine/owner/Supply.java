@@ -108,7 +108,8 @@ final class Supply {
    * partitions that are {@code followers} come along.
    */
   void request(List<Pass> passes, long followers, Situation situation, Letters letters) {
-    long room = Math.min(config.slicesAhead, share.roomWith(heldBytes()) / (sliceBytes + 1));
+    int most = config.slicesAhead(situation.owners());
+    long room = Math.min(most, share.roomWith(heldBytes()) / (sliceBytes + 1));
     if (passes.isEmpty() && orders.isEmpty()) {
       return;
     }
@@ -138,7 +139,7 @@ final class Supply {
                     && (entry.getValue().deliveries.isEmpty()
                         || cursors.floorKey(entry.getKey()) == null
                         || entry.getKey() - cursors.floorKey(entry.getKey())
-                            >= config.slicesAhead));
+                            >= most));
     wanted.forEach(
         (slice, partitions) ->
             ask(slice, partitions, cursors.containsKey(slice), situation, letters));

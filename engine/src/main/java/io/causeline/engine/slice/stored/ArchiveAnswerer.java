@@ -76,8 +76,8 @@ final class ArchiveAnswerer {
     long last = question.slices()[1];
     Map<Stored, LongArrayList> concerned =
         past
-            ? concerned(question, question.slices()[0], Long.MAX_VALUE)
-            : concerned(question, first, last);
+            ? concerned(archive, question, question.slices()[0], Long.MAX_VALUE)
+            : concerned(archive, question, first, last);
     concerned.keySet().removeIf(slice -> !isDue(slice.head(), searched));
     reply.partial |= concerned.size() > SLICES_MAX;
     spareRecords = 0;
@@ -107,7 +107,8 @@ final class ArchiveAnswerer {
         : !searched.cover(head.slice(), head.lastSlice(), node -> !head.lacking().contains(node));
   }
 
-  private Map<Stored, LongArrayList> concerned(Question question, long first, long last)
+  /** The slices in {@code first..last} that may have an answer, each with its subjects. */
+  static Map<Stored, LongArrayList> concerned(Archive archive, Question question, long first, long last)
       throws IOException {
     Map<Stored, LongArrayList> concerned = new LinkedHashMap<>();
     long[] subjects = question.subjects();
@@ -115,12 +116,12 @@ final class ArchiveAnswerer {
       long subject = subjects[at];
       switch (question.kind()) {
         case PAST ->
-            note(concerned, first, last, new long[] {subject}, Unstored.keyOfHolder(subject));
-        case INCARNATIONS -> note(concerned, first, last, new long[] {subject}, subject);
+            note(archive, concerned, first, last, new long[] {subject}, Unstored.keyOfHolder(subject));
+        case INCARNATIONS -> note(archive, concerned, first, last, new long[] {subject}, subject);
         case FUTURE -> {
           long askedThrough = subjects[++at];
           note(
-              concerned,
+              archive, concerned,
               Math.max(first, askedThrough + 1),
               last,
               new long[] {subject, askedThrough},
@@ -135,8 +136,8 @@ final class ArchiveAnswerer {
   }
 
   /** Notes a subject for each slice in {@code first..last} that has one of its keys. */
-  private void note(
-      Map<Stored, LongArrayList> concerned, long first, long last, long[] subject, long... keys)
+  private static void note(
+      Archive archive, Map<Stored, LongArrayList> concerned, long first, long last, long[] subject, long... keys)
       throws IOException {
     Set<Stored> slices = new LinkedHashSet<>();
     for (long key : keys) {
