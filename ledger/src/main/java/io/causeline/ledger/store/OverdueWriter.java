@@ -57,6 +57,15 @@ final class OverdueWriter {
     }
   }
 
+  /**
+   * Call it after commands that have changed the oldest open matches. A late pass opens old matches
+   * and calls their gaps checked in one write, so the open gap must take them in with that write.
+   */
+  static void widen(Head head, View view, Database.Writing writing) {
+    long now = Math.max(head.shownAt, head.time);
+    state(head.overdue.partsToState(view, head.checkedThrough, now), head, writing);
+  }
+
   /** It adds something only if the stall in which they were shown has turned into an outage. */
   static void keep(Command.KeepShown shown, Head head, Database.Writing writing) {
     if (shown.closedAt() != head.overdue.closedAt()) {

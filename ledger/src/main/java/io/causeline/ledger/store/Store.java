@@ -20,6 +20,7 @@ import io.causeline.ledger.store.Head.Receipt;
 import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Release;
+import io.causeline.report.OpenSince;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -186,7 +187,11 @@ public final class Store implements AutoCloseable {
         OldOverloadGap.follow(Math.max(state.head.time, commands.time()), state, writing);
       }
       new StoredPeers(state, writing).takeInOldGaps();
+      OpenSince openBefore = state.head.openSince;
       commands.batches().forEach(batch -> apply(batch, commands, writing));
+      if (state.head.overdue.isOpen() && !state.head.openSince.equals(openBefore)) {
+        OverdueWriter.widen(state.head, summary().view(), writing);
+      }
       state.head.entryFormat = Format.CURRENT;
     }
     state.head.applied =
