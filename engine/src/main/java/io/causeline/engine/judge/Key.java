@@ -182,6 +182,12 @@ final class Key {
     return graph;
   }
 
+  /** Records that were not found may lie in a slice that is given up, and a gap must say so. */
+  Doubt explain(Doubt doubt) {
+    boolean lacksRecords = doubt == Doubt.ORDER || doubt == Doubt.EVIDENCE;
+    return lacksRecords && graph != null && graph.metGivenUpSlice ? Doubt.GIVEN_UP : doubt;
+  }
+
   /** Counts work, as {@link Effort} does. */
   void spend(long amount) {
     work += amount;

@@ -684,7 +684,7 @@ final class TriggerLifecycle {
       key.scope.output.unchecked.add(
           new Unchecked(
               trial.check.rule.name(),
-              doubt,
+              key.explain(doubt),
               trial.clock,
               key.node(trial.cell),
               key.scope.partition,

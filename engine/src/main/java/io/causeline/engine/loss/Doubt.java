@@ -1,5 +1,6 @@
 package io.causeline.engine.loss;
 
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.report.Cause;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,8 @@ public enum Doubt {
       Cause.UNKNOWN_CLASS, "no JVM has had a class or an entity type that the rule names"),
   UNMONITORED_END(
       Cause.UNMONITORED_WRITER,
-      "the event may be in a JVM with no agent, beyond a crossing that the rule declares unmonitored");
+      "the event may be in a JVM with no agent, beyond a crossing that the rule declares unmonitored"),
+  GIVEN_UP(Cause.OVER_BUDGET, "a slice that the search needs " + WorkGuard.REASON);
 
   public final Cause cause;
   public final String text;

@@ -11,10 +11,15 @@ import java.util.List;
 
 /** What the owners have said to one {@link Question}. */
 public final class Reply {
+  private static final int GIVEN_UP = 2;
+
   public final List<Vertex> records = new ArrayList<>();
 
   /** Some slice lacks what matters or gave no answer, so the absence of a record shows nothing. */
   public boolean partial;
+
+  /** It is partial since a slice was not read, which has stopped monitors before. */
+  public boolean metGivenUpSlice;
 
   /** The nodes of which some slice lacks a piece. The asker knows whether they matter. */
   public final IntSet lacking = new IntArraySet(0);
@@ -58,7 +63,8 @@ public final class Reply {
     out.varint(firstInSlice.size());
     firstInSlice.forEach((record, first) -> out.int64(record).varint(record - first));
     holdings.write(out.varint(reachedFrom));
-    out.int8(partial ? 1 : 0).varint(cutAt == Long.MAX_VALUE ? 0 : cutAt).varint(records.size());
+    out.int8(metGivenUpSlice ? GIVEN_UP : partial ? 1 : 0);
+    out.varint(cutAt == Long.MAX_VALUE ? 0 : cutAt).varint(records.size());
     records.forEach(record -> vertices.write(out, record));
   }
 
@@ -71,7 +77,9 @@ public final class Reply {
     }
     reachedFrom = Math.max(reachedFrom, in.varint());
     holdings.read(in);
-    partial |= in.int8() != 0;
+    int lack = in.int8();
+    partial |= lack != 0;
+    metGivenUpSlice |= lack == GIVEN_UP;
     long cut = in.varint();
     cutAt = cut == 0 ? cutAt : Math.min(cutAt, cut);
     long bytes = 0;

@@ -89,6 +89,7 @@ public final class Answering {
       RecordFinder index = task.indexes.get(task.searched);
       if (guard.isGivenUp(WorkGuard.Kind.SLICE, slice.number())) {
         task.reply.partial = true;
+        task.reply.metGivenUpSlice = true;
         continue;
       }
       guard.run(
