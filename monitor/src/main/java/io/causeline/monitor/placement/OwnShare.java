@@ -44,6 +44,9 @@ public final class OwnShare {
    */
   private static final long REGROUPING_MICROS = 3 * Timing.PROMISE;
 
+  /** That ends sooner, once it has had real work for this long, and checking has kept up. */
+  private static final long SETTLED_MICROS = Timing.OVERLOADED;
+
   /** How far back readings count, for a share that is lowered and for one that is raised. */
   private static final long LOWERED_OVER_MICROS = Timing.RETRY;
 
@@ -72,6 +75,11 @@ public final class OwnShare {
   private int vainTries;
   private int otherWorkers = -1;
   private long regroupedAt;
+  private long unsettledAt;
+  private boolean hasSettled;
+
+  /** How busy the others were when checking was last in time. */
+  private int othersPercentInTime;
 
   public Share get() {
     return share;
@@ -107,14 +115,20 @@ public final class OwnShare {
       regroupedAt = now;
       change(Share.PARTS, nextSlice);
     }
+    boolean isSettling = !isLate && regroupedAt != now && own.percent() > LIGHT_PERCENT;
+    unsettledAt = isSettling ? unsettledAt : now;
+    hasSettled = regroupedAt != now && (hasSettled || now - unsettledAt >= SETTLED_MICROS);
     if (now - loweredAt < Load.WINDOW_MICROS) {
       return;
     }
     int others = median(sorted(workers, it -> it.load().percent()));
     int[] alike = sorted(workers, it -> percentWith(share.parts(), it));
-    boolean areIdle = alike[(alike.length - 1) / 2] <= LIGHT_PERCENT;
+    othersPercentInTime = isLate ? othersPercentInTime : others;
+    // Busy monitors that wait for this one look idle too.
+    boolean areIdle =
+        alike[(alike.length - 1) / 2] <= LIGHT_PERCENT && othersPercentInTime <= 2 * LIGHT_PERCENT;
     int compared = areIdle ? alike[(alike.length - 1) / 2] : median(alike);
-    boolean counts = areIdle || now - regroupedAt >= REGROUPING_MICROS;
+    boolean counts = areIdle || hasSettled || now - regroupedAt >= REGROUPING_MICROS;
     long passed =
         readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
     long excess = passed * (own.percent() - compared - NOISE_PERCENT) / 100;
@@ -155,7 +169,8 @@ public final class OwnShare {
     int parts = share.parts();
     int percent = mean(NEVER, it -> it.own.percent());
     int carried = parts * RAISED_PERCENT / mean(NEVER, it -> it.own.need());
-    int even = parts * mean(NEVER, it -> it.othersPercent) / percent;
+    // Noise alone would raise it step by step, until it is the one that all wait for.
+    int even = parts * (mean(NEVER, it -> it.othersPercent) - NOISE_PERCENT / 2) / percent;
     // With no share there is nothing to measure, so it has to try.
     boolean hasRoom = readings.getLast().own.percent() < RAISED_PERCENT;
     int tried = parts == 0 && hasRoom ? JOINING_PARTS : 0;

@@ -34,6 +34,15 @@ class OwnShareTest {
   }
 
   @Test
+  void busyMonitorsThatOnlyWaitForItAfterATakeoverAreNotIdle() {
+    isLate = false;
+    after(1, 1, 50);
+    isLate = true;
+    others = others(5).subList(0, 2);
+    assertThat(after(20, 3, 70)).isEqualTo(Share.PARTS);
+  }
+
+  @Test
   void besideBusyMonitorsAStandstillOnlyHalvesIt() {
     assertThat(after(3, 100, 70)).isEqualTo(Share.PARTS / 2);
   }

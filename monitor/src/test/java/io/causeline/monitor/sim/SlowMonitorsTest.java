@@ -12,7 +12,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Monitors that are needed, though they are slow. */
 class SlowMonitorsTest {
@@ -33,9 +32,7 @@ class SlowMonitorsTest {
     slowTwoDown(first, 35 * SECOND);
   }
 
-  /** No share moves for half a minute after the partitions were last dealt out for a failure. */
   @Test
-  @ExpectedToFail(value = "slow-after-takeover", withExceptions = AssertionError.class)
   void soDoTwoThatSlowDownSoonAfterTheStart() {
     slowTwoDown(0, 15 * SECOND);
   }
