@@ -105,7 +105,6 @@ class OverdueTest {
     store.submit(
         new Findings(List.of(), List.of(), List.of(), Map.of(0, time(100.1)), Map.of(), older),
         time(108.6));
-    pulse(108.7);
 
     assertThat(parts()).containsExactlyInAnyOrder("brief 97.5 open", "endless 19.5 open");
   }
