@@ -138,8 +138,7 @@ final class Supply {
                 !wanted.containsKey(entry.getKey())
                     && (entry.getValue().deliveries.isEmpty()
                         || cursors.floorKey(entry.getKey()) == null
-                        || entry.getKey() - cursors.floorKey(entry.getKey())
-                            >= most));
+                        || entry.getKey() - cursors.floorKey(entry.getKey()) >= most));
     wanted.forEach(
         (slice, partitions) ->
             ask(slice, partitions, cursors.containsKey(slice), situation, letters));

@@ -38,6 +38,9 @@ public final class OwnShare {
 
   private static final int RAISED_PERCENT = 60;
 
+  /** One that would be busier than that is raised by so much at most. */
+  private static final int STEP_PARTS_MAX = 2;
+
   /**
    * After a start or a takeover, monitors restore, link again and compile, each at its own moments.
    * For so long, only one beside idle others counts as slow.
@@ -169,8 +172,9 @@ public final class OwnShare {
     int parts = share.parts();
     int percent = mean(NEVER, it -> it.own.percent());
     int carried = parts * RAISED_PERCENT / mean(NEVER, it -> it.own.need());
-    // Noise alone would raise it step by step, until it is the one that all wait for.
+    // With no margin and no limit, a lull would raise it until it is the one that all wait for.
     int even = parts * (mean(NEVER, it -> it.othersPercent) - NOISE_PERCENT / 2) / percent;
+    even = Math.min(even, parts + STEP_PARTS_MAX);
     // With no share there is nothing to measure, so it has to try.
     boolean hasRoom = readings.getLast().own.percent() < RAISED_PERCENT;
     int tried = parts == 0 && hasRoom ? JOINING_PARTS : 0;

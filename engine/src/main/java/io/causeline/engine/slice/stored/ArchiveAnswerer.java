@@ -108,20 +108,27 @@ final class ArchiveAnswerer {
   }
 
   /** The slices in {@code first..last} that may have an answer, each with its subjects. */
-  static Map<Stored, LongArrayList> concerned(Archive archive, Question question, long first, long last)
-      throws IOException {
+  static Map<Stored, LongArrayList> concerned(
+      Archive archive, Question question, long first, long last) throws IOException {
     Map<Stored, LongArrayList> concerned = new LinkedHashMap<>();
     long[] subjects = question.subjects();
     for (int at = 0; at < subjects.length; at++) {
       long subject = subjects[at];
       switch (question.kind()) {
         case PAST ->
-            note(archive, concerned, first, last, new long[] {subject}, Unstored.keyOfHolder(subject));
+            note(
+                archive,
+                concerned,
+                first,
+                last,
+                new long[] {subject},
+                Unstored.keyOfHolder(subject));
         case INCARNATIONS -> note(archive, concerned, first, last, new long[] {subject}, subject);
         case FUTURE -> {
           long askedThrough = subjects[++at];
           note(
-              archive, concerned,
+              archive,
+              concerned,
               Math.max(first, askedThrough + 1),
               last,
               new long[] {subject, askedThrough},
@@ -137,7 +144,12 @@ final class ArchiveAnswerer {
 
   /** Notes a subject for each slice in {@code first..last} that has one of its keys. */
   private static void note(
-      Archive archive, Map<Stored, LongArrayList> concerned, long first, long last, long[] subject, long... keys)
+      Archive archive,
+      Map<Stored, LongArrayList> concerned,
+      long first,
+      long last,
+      long[] subject,
+      long... keys)
       throws IOException {
     Set<Stored> slices = new LinkedHashSet<>();
     for (long key : keys) {
