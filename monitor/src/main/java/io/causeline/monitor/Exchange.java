@@ -51,6 +51,8 @@ public final class Exchange {
   /** A batch on this disk may be on no other, so after a restart agents go back by so many. */
   private static final int BATCHES_IN_DOUBT = 30;
 
+  private static final long STARVING_REMEMBERED_MICROS = Timing.PROMISE;
+
   private final Stages stages;
   private final Machine machine;
   private final Surroundings around;
@@ -203,7 +205,8 @@ public final class Exchange {
 
   /**
    * Overloaded checking takes all the processor time that it can get, and the monitors would lose
-   * touch. Its priority is low only then, since that also favours the machine's other programs.
+   * touch. Its priority is low only then, since that also favours the compilers, the archive and
+   * the machine's other programs.
    */
   private void protectFromStarving() {
     long now = clock.now();
@@ -213,7 +216,8 @@ public final class Exchange {
     slowestEcho = 0;
     starvedAt = delay > Timing.QUICK_RETRY ? now : starvedAt;
     touchWasAtRiskAt = delay > Timing.MONITOR_SILENT / 2 ? now : touchWasAtRiskAt;
-    machine.lowerPriority(now - touchWasAtRiskAt < Timing.NODE_SILENT || judging.isFarBehind());
+    boolean staysStarved = judging.isFarBehind() && now - starvedAt < STARVING_REMEMBERED_MICROS;
+    machine.lowerPriority(now - touchWasAtRiskAt < Timing.NODE_SILENT || staysStarved);
   }
 
   /**
@@ -290,6 +294,9 @@ public final class Exchange {
             .filter(peer -> view.workers().contains(peer.name()))
             .map(Peers.Peer::standing)
             .toList();
+    if (!others.isEmpty() && others.stream().allMatch(it -> it.judging().frontier() == 0)) {
+      share.allAreStarting(machine.monotonic());
+    }
     if (!view.workers().contains(peers.self())) {
       share.standBy(others, Surroundings.isIdle(view), machine.monotonic());
     } else if (!peers.justPaused()) {

@@ -38,7 +38,7 @@ public final class OwnShare {
 
   private static final int RAISED_PERCENT = 60;
 
-  /** One that would be busier than that is raised by so much at most. */
+  /** One that would be busier than that, or that has been slow, is raised by so much at most. */
   private static final int STEP_PARTS_MAX = 2;
 
   /**
@@ -78,6 +78,7 @@ public final class OwnShare {
   private int vainTries;
   private int otherWorkers = -1;
   private long regroupedAt;
+  private long allStartedAt = NEVER;
   private long unsettledAt;
   private boolean hasSettled;
 
@@ -88,13 +89,19 @@ public final class OwnShare {
     return share;
   }
 
+  /** Says that the other monitors are starting too, and so are no warmer than this one. */
+  public void allAreStarting(long now) {
+    allStartedAt = now;
+  }
+
   /** Call it while this monitor is no worker. */
   public void standBy(List<MonitorState> workers, boolean isIdle, long now) {
     boolean areBusy =
         !isIdle
             && !workers.isEmpty()
             && median(sorted(workers, it -> it.load().percent())) > LIGHT_PERCENT;
-    share = Share.of(areBusy ? JOINING_PARTS : Share.PARTS);
+    share =
+        Share.of(areBusy && now - allStartedAt > REGROUPING_MICROS ? JOINING_PARTS : Share.PARTS);
     raisedAt = now;
     forgetReadings();
   }
@@ -165,7 +172,16 @@ public final class OwnShare {
   private long kept(boolean isLate, int othersPercent) {
     int tries = othersPercent >= Load.SATURATED_PERCENT ? 0 : vainTries;
     int doublings = Math.max(0, Math.min(DOUBLINGS_MAX, tries - QUICK_TRIES + 1));
-    return Math.max(KEPT_MICROS << doublings, isLate ? RAISED_OVER_MICROS : 0);
+    long least = isLate ? RAISED_OVER_MICROS : isWary(othersPercent) ? 2 * KEPT_MICROS : 0;
+    return Math.max(KEPT_MICROS << doublings, least);
+  }
+
+  /**
+   * Whether it must come back slowly. New work takes seconds to arrive and to show in the load, and
+   * among busy monitors a wrong move is dear.
+   */
+  private boolean isWary(int othersPercent) {
+    return loweredAt != NEVER && Math.max(othersPercent, othersPercentInTime) > 2 * LIGHT_PERCENT;
   }
 
   private void raise(long nextSlice, long now) {
@@ -175,6 +191,9 @@ public final class OwnShare {
     // With no margin and no limit, a lull would raise it until it is the one that all wait for.
     int even = parts * (mean(NEVER, it -> it.othersPercent) - NOISE_PERCENT / 2) / percent;
     even = Math.min(even, parts + STEP_PARTS_MAX);
+    if (isWary(mean(NEVER, it -> it.othersPercent))) {
+      carried = Math.min(carried, parts + STEP_PARTS_MAX);
+    }
     // With no share there is nothing to measure, so it has to try.
     boolean hasRoom = readings.getLast().own.percent() < RAISED_PERCENT;
     int tried = parts == 0 && hasRoom ? JOINING_PARTS : 0;

@@ -57,7 +57,8 @@ class OwnShareTest {
   @Test
   void itTakesAllAgainOnceItIsAsFastAsTheOthers() {
     after(3, 2, 70);
-    assertThat(after(10, 1, 50)).isEqualTo(Share.PARTS);
+    isLate = false;
+    assertThat(partsInEachSecond(13, 1, 50)).containsSubsequence(6, 8, 10, Share.PARTS);
   }
 
   @Test
@@ -123,6 +124,14 @@ class OwnShareTest {
     share.standBy(others, false, now);
     assertThat(after(10, 3, 70)).isEqualTo(4);
     assertThat(after(10, 1, 50)).isEqualTo(Share.PARTS);
+  }
+
+  @Test
+  void itJoinsWithAFullShareIfAllHaveJustStarted() {
+    share.allAreStarting(now);
+    now += 5_000_000;
+    share.standBy(others, false, now);
+    assertThat(share.get()).isEqualTo(Share.FULL);
   }
 
   private List<Integer> partsInEachSecond(int seconds, double slowness, int evenPercent) {
