@@ -41,12 +41,10 @@ final class Pacing {
 
   private static final int SLICES_APART_MAX = 2;
 
-  /** For so long after a failure, searches are slow for want of the last owners' indexes. */
-  private static final long TAKEOVER_MICROS = 3 * Timing.PROMISE;
-
   final StoredProgress stored;
 
   final Flood flood;
+  final Surges surges = new Surges();
 
   private final int threads;
   private final boolean timeIsReal;
@@ -62,7 +60,6 @@ final class Pacing {
   private long workedThrough;
   private long steadySince;
   private long gaveWayAt;
-  private long tookOverAt;
   private long checkedLateAt;
   private int lateSearches = LATE_SEARCHES_MIN;
   private long adjustedAt;
@@ -134,13 +131,14 @@ final class Pacing {
         present - taken < Timing.WELL_IN_TIME
             && lag < SEARCHES_LAG_MAX
             && now - gaveWayAt > Timing.PROMISE;
+    boolean isSurge = surges.explainsLateness(hasBacklog, now);
     // No clause is to blame for waiting until slices are linked, or for a delay by late checking
-    // or a takeover.
+    // or a surge.
     boolean blamesClauses =
         judgingIsSlow
             && !keepsPace
             && now - checkedLateAt > Timing.AGENT_RESENDS
-            && (now - tookOverAt > TAKEOVER_MICROS || now - gaveWayAt < Timing.PROMISE);
+            && (!isSurge || now - gaveWayAt < Timing.PROMISE);
     limits.reviewEfforts(plan.checks(), now, done, blamesClauses ? covered : now);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;
@@ -151,11 +149,6 @@ final class Pacing {
   private boolean isCheckingLate(Partition partition) {
     Pass late = partition.latePass;
     return late != null && (hasTimeToSpare || late.waitingKeys() > FEW_LONG_SEARCHES);
-  }
-
-  /** Says that it has taken a partition over from a monitor that failed. */
-  void tookOver(long now) {
-    tookOverAt = now;
   }
 
   /** Call it after each turn. */
