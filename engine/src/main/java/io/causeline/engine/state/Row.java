@@ -6,7 +6,7 @@ import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Values;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Row {
   public static final int NO_CELL = -1;
 
-  /** A row with more cells than this finds them by a map, and not by looking at each. */
+  /** A row with more cells than this finds them by a table, and not by looking at each. */
   private static final int FEW_CELLS = 24;
 
   public long key;
@@ -36,8 +36,11 @@ public final class Row {
   private int[] cells = new int[32];
   private int[] useWords = new int[64];
   private int[] useCells = new int[64];
-  private final Long2IntOpenHashMap cellById = new Long2IntOpenHashMap(0);
-  private boolean mapped;
+
+  /** Open-addressed by record: one more than its cell. The mask is 0 until it has been made. */
+  private int[] table = new int[0];
+
+  private int tableMask;
   private boolean hasUnusedCell;
   private long anyHead;
   private long latestClock;
@@ -66,7 +69,7 @@ public final class Row {
 
   /** Finds the cells, their uses and the notes. Call it before any of those are read. */
   public void parse() {
-    mapped = false;
+    tableMask = 0;
     notes.clear();
     if (useWords.length < length) {
       cells = new int[2 * length / Cell.USES];
@@ -254,16 +257,10 @@ public final class Row {
   /** The cell of a record, or {@link #NO_CELL}. */
   public int find(long id) {
     if (cellCount > FEW_CELLS) {
-      if (!mapped) {
-        mapped = true;
-        cellById.clear();
-        cellById.trim(cellCount);
-        cellById.defaultReturnValue(NO_CELL);
-        for (int number = 0; number < cellCount; number++) {
-          cellById.put(id(cells[number]), cells[number]);
-        }
+      if (tableMask == 0) {
+        makeTable();
       }
-      return cellById.get(id);
+      return table[placeOf(id)] - 1;
     }
     for (int number = 0; number < cellCount; number++) {
       if (id(cells[number]) == id) {
@@ -271,6 +268,24 @@ public final class Row {
       }
     }
     return NO_CELL;
+  }
+
+  private void makeTable() {
+    int size = HashCommon.nextPowerOfTwo(2 * cellCount);
+    table = table.length < size ? new int[size] : table;
+    Arrays.fill(table, 0, size, 0);
+    tableMask = size - 1;
+    for (int number = 0; number < cellCount; number++) {
+      table[placeOf(id(cells[number]))] = cells[number] + 1;
+    }
+  }
+
+  private int placeOf(long id) {
+    int place = (int) HashCommon.mix(id) & tableMask;
+    while (table[place] != 0 && id(table[place] - 1) != id) {
+      place = (place + 1) & tableMask;
+    }
+    return place;
   }
 
   /** The actor's id and the fields, of a cell that came with them. */
