@@ -47,6 +47,9 @@ final class Tidying {
 
   private int openCount;
 
+  /** By slot. */
+  boolean[] needsValues = new boolean[0];
+
   /**
    * @param keptFor how long after an event a new trigger can need it
    * @param history the one whose end frees its events
@@ -82,7 +85,11 @@ final class Tidying {
       Arrays.fill(oldestTriggers, FAR);
       slots = new OfSlot[key.plan.slots().size() + 1];
       slots[0] = new OfSlot(FAR, open.length, false, false, null, 0, null, false);
-      key.plan.slots().forEach(slot -> slots[slot.id] = describe(slot));
+      needsValues = new boolean[slots.length];
+      for (Slot slot : key.plan.slots()) {
+        slots[slot.id] = describe(slot);
+        needsValues[slot.id] = slot.needsValues;
+      }
     }
   }
 

@@ -106,6 +106,10 @@ public final class Cell {
     return (int) (head >>> VALUES_SHIFT) & VALUE_WORDS_MAX;
   }
 
+  public static long withoutValues(long head) {
+    return head & ~((long) VALUE_WORDS_MAX << VALUES_SHIFT);
+  }
+
   public static int senders(long head) {
     return (int) (head >>> SENDERS_SHIFT) & SENDERS_MAX;
   }

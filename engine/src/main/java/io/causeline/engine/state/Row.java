@@ -138,8 +138,13 @@ public final class Row {
     return hasUnusedCell;
   }
 
-  /** Leaves out the uses that were dropped, the cells that have none left, and their notes. */
-  public void compact() {
+  /**
+   * Leaves out the uses that were dropped, the cells that have none left, and their notes. Values
+   * go with the last use that needs them.
+   *
+   * @param needsValues by slot
+   */
+  public void compact(boolean[] needsValues) {
     // Notes may lie between the cells. With none, all before the first dropped use stays in place.
     boolean isPlain = notes.isEmpty() && !hasUnusedCell;
     int use = isPlain ? firstDropped() : 0;
@@ -148,7 +153,7 @@ public final class Row {
     }
     int end = isPlain ? useCells[use] : 0;
     for (int number = 0, first = end; number < cellCount; number++) {
-      end = cells[number] < first ? end : moveKept(cells[number], end);
+      end = cells[number] < first ? end : moveKept(cells[number], end, needsValues);
     }
     if (end + notes.words() > words.length) {
       words = Arrays.copyOf(words, 2 * (end + notes.words()));
@@ -165,7 +170,7 @@ public final class Row {
   }
 
   /** Moves a cell towards the row's start, without its dropped uses. Returns where it ends. */
-  private int moveKept(int cell, int to) {
+  private int moveKept(int cell, int to, boolean[] needsValues) {
     long[] all = words;
     long head = all[cell];
     int rest = cell + Cell.firstReceiveAt(head);
@@ -181,13 +186,16 @@ public final class Row {
     all[to + Cell.ACTOR] = all[cell + Cell.ACTOR];
     all[to + Cell.PARENT] = all[cell + Cell.PARENT];
     int end = to + Cell.USES;
+    boolean keepsValues = (head & Cell.UNDECIDED) != 0;
     for (; at != rest; at++) {
       long use = all[at];
+      keepsValues |= needsValues[Use.slot(use)] | (use & Use.UNSURE) != 0;
       all[end] = use;
       end += Math.min(1, Use.slot(use));
     }
-    all[to] = Cell.withUses(head, end - to - Cell.USES);
-    int restWords = cell + Cell.length(head) - rest;
+    long kept = keepsValues ? head : Cell.withoutValues(head);
+    all[to] = Cell.withUses(kept, end - to - Cell.USES);
+    int restWords = cell + Cell.length(kept) - rest;
     System.arraycopy(all, rest, all, end, restWords);
     return end + restWords;
   }
