@@ -295,6 +295,11 @@ public final class Values {
     return all >= 0 && !mayBeNumber;
   }
 
+  /** The value of a whole number that takes one byte. */
+  public static int wholeOfByte(byte only) {
+    return (int) whole(only);
+  }
+
   public static boolean beginsText(byte first) {
     return first == TEXT;
   }

@@ -122,11 +122,19 @@ final class EncodedValues {
   boolean agree(int cell, Layout layout, int otherCell, Layout otherLayout) {
     for (int variable : layout.variables) {
       if (otherLayout.binds(variable)
-          && !areEqual(cell, layout.places[variable], otherCell, otherLayout.places[variable])) {
+          && !areEqual(
+              cell,
+              place(cell, layout, variable),
+              otherCell,
+              place(otherCell, otherLayout, variable))) {
         return false;
       }
     }
     return true;
+  }
+
+  private int place(int cell, Layout layout, int variable) {
+    return layout.places[variable] == 0 ? row.placeOfId(cell) : layout.places[variable];
   }
 
   private boolean areEqual(int cell, int place, int otherCell, int otherPlace) {
@@ -165,7 +173,7 @@ final class EncodedValues {
 
   /** Values that have different codes are different. */
   long code(int cell, Layout layout, int variable) {
-    one.seek(cell, layout.places[variable]);
+    one.seek(cell, place(cell, layout, variable));
     return Values.readCode(one.in);
   }
 }

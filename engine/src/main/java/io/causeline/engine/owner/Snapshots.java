@@ -23,7 +23,7 @@ import java.util.function.BiConsumer;
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
   /** Each earlier format must still be read, here or by {@link OldCheckpoints}. */
-  static final int FORMAT_VERSION = 18;
+  static final int FORMAT_VERSION = 19;
 
   /** No release wrote it. */
   private static final int FORMAT_UNREAD = 17;

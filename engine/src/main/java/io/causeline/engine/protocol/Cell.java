@@ -69,6 +69,9 @@ public final class Cell {
   /** No event of its key causes it, but for its parent if it has one, and that one's causes. */
   public static final long NO_OTHER_CAUSES = 1L << 62;
 
+  /** The actor's id is the same text as a field, whose place among the values stands for it. */
+  public static final long ID_IS_FIELD = 1L << 63;
+
   private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
   private static final int USES_SHIFT = 20;
   private static final int VALUES_SHIFT = 32;
@@ -107,7 +110,7 @@ public final class Cell {
   }
 
   public static long withoutValues(long head) {
-    return head & ~((long) VALUE_WORDS_MAX << VALUES_SHIFT);
+    return head & ~(ID_IS_FIELD | (long) VALUE_WORDS_MAX << VALUES_SHIFT);
   }
 
   public static int senders(long head) {

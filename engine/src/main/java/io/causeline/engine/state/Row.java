@@ -296,6 +296,14 @@ public final class Row {
     return place;
   }
 
+  /** Where among its values a cell has its actor's id. */
+  public int placeOfId(int cell) {
+    long head = words[cell];
+    return (head & Cell.ID_IS_FIELD) == 0
+        ? 0
+        : Values.wholeOfByte((byte) words[cell + Cell.valuesAt(head)]);
+  }
+
   /** The actor's id and the fields, of a cell that came with them. */
   public @Nullable Object[] values(int cell, RecordType type) {
     int count = Cell.valueWords(words[cell]);
@@ -307,6 +315,7 @@ public final class Row {
     for (int at = 0; at < values.length; at++) {
       values[at] = count == 0 ? Values.UNREADABLE : Values.read(in);
     }
+    values[0] = is(cell, Cell.ID_IS_FIELD) ? values[placeOfId(cell)] : values[0];
     return values;
   }
 

@@ -16,6 +16,9 @@ public final class BatchValues {
   /** A whole number of so many bits takes eight bytes at most. */
   private static final int SHORT_BITS = 54;
 
+  /** The greatest whole number that takes one byte. */
+  private static final int ONE_BYTE_MAX = 31;
+
   /** A whole number from 0 stands for itself. A negative word says where the value's bytes are. */
   private final long[] words;
 
@@ -105,10 +108,17 @@ public final class BatchValues {
   /**
    * Appends an id and some fields as {@link #copy} would, eight bytes to a word with the first one
    * lowest. The last word is filled up with zeros.
+   *
+   * @return whether the id is the same text as a field, and is written as that one's number from 1
    */
-  public void pack(int idPlace, int fieldsPlace, int fields, WordWriter out) {
-    for (int place = idPlace, next = fieldsPlace; ; place = next++) {
-      long word = words[place];
+  public boolean pack(int idPlace, int fieldsPlace, int fields, WordWriter out) {
+    long id = words[idPlace];
+    int same = id < 0 ? Math.min(fields, ONE_BYTE_MAX) : 0;
+    while (same > 0 && words[fieldsPlace + same - 1] != id) {
+      same--;
+    }
+    long word = same > 0 ? same : id;
+    for (int next = fieldsPlace; ; word = words[next++]) {
       if (word >>> SHORT_BITS == 0) {
         // Its sign, and then the mark of a whole number, are two zeros.
         out.shortVarint(word << 2);
@@ -120,7 +130,7 @@ public final class BatchValues {
         out.raw(wide);
       }
       if (next == fieldsPlace + fields) {
-        return;
+        return same > 0;
       }
     }
   }

@@ -45,18 +45,20 @@ class BatchPartsTest {
 
     var packed = new WordWriter();
     for (int at = 0; at < rows.size(); at++) {
+      packed.clear();
+      boolean idIsField =
+          reader.values().pack(reader.idPlace(at), reader.fieldsPlace(at), 3, packed);
+      List<Object> values = rows.get(at).stream().map(Values::normalize).toList();
       var written = new ByteWriter();
       for (int field = 0; field < 4; field++) {
-        Object value = Values.normalize(rows.get(at).get(field));
-        Values.write(written, value);
+        Object value = values.get(field);
+        Values.write(written, field == 0 && idIsField ? values.lastIndexOf(value) : value);
         assertThat(reader.values().code(reader.idPlace(at) + field))
             .as("%s", value)
             .isEqualTo(Keys.code(value));
       }
       long[] expected = new long[(written.size() + 7) / 8];
       new ByteReader(written.int64(0).toArray()).words(expected, 0, expected.length);
-      packed.clear();
-      reader.values().pack(reader.idPlace(at), reader.fieldsPlace(at), 3, packed);
       assertThat(Arrays.copyOf(packed.words(), packed.wordCount())).isEqualTo(expected);
     }
   }

@@ -163,11 +163,14 @@ final class CellWriter {
     long needs = onStrand ? filing.needs & ~NEEDS_STEPS : filing.needs;
     long[] uses = filing.uses;
     values.clear();
+    long flags = onStrand ? Cell.ON_STRAND : 0;
     if ((needs & NEEDS_VALUES) != 0 && fewer != null) {
       values.raw(fewer);
     } else if ((needs & NEEDS_VALUES) != 0) {
-      pieceValues.pack(
-          records.idPlace(position), records.fieldsPlace(position), filing.fields, values);
+      boolean idIsField =
+          pieceValues.pack(
+              records.idPlace(position), records.fieldsPlace(position), filing.fields, values);
+      flags |= idIsField ? Cell.ID_IS_FIELD : 0;
     }
     int valueWords = values.wordCount();
     int cell = draftsEnd + DRAFT_CELL;
@@ -179,7 +182,7 @@ final class CellWriter {
     long[] out = drafts;
     out[cell - 2] = needs | position;
     out[cell - 1] = key;
-    out[cell] = filing.head | Cell.head(0, 0, valueWords, 0, onStrand ? Cell.ON_STRAND : 0);
+    out[cell] = filing.head | Cell.head(0, 0, valueWords, 0, flags);
     out[cell + Cell.ID] = idOffset + position;
     out[cell + Cell.CLOCK] = records.clock(position);
     out[cell + Cell.ACTOR] = records.actor(position);
