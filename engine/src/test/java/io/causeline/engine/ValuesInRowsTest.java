@@ -35,13 +35,13 @@ class ValuesInRowsTest {
     var scene =
         new Scene(
             "rule r { when Dock(d) sends A(k: x, v: y) must cause any sends B(k: x) within 2s }");
-    scene.east.start("Dock", LONG_TEXT).wakes().sends(new A(7, LONG_TEXT));
+    scene.east.start("Dock", LONG_TEXT, 0).wakes().sends(new A(7, LONG_TEXT));
     scene.pass(ofSeconds(1));
     assertThat(scene.engine.stateBytes()).isLessThan(2L * LONG_TEXT.length());
 
     scene.pass(ofSeconds(3));
     assertThat(scene.reports()).hasSize(1);
-    assertThat(scene.reports().get(0).values()).containsEntry("d", LONG_TEXT);
+    assertThat(scene.reports().get(0).bindings()).containsEntry("d", LONG_TEXT);
   }
 
   @Test
@@ -54,8 +54,8 @@ class ValuesInRowsTest {
               must be preceded by Dock(d) sends A(k: x, v: z) or any sends C(k: x) within 5s
             }""");
     scene.pass(ofSeconds(6));
-    Scene.Sent sent = scene.east.start("Dock", "north").wakes().sends(new A(7, "north"));
-    scene.east.start("Dock", "south").receives(sent).sends(new B(7, "south"));
+    Scene.Sent sent = scene.east.start("Dock", "north", 0).wakes().sends(new A(7, "north"));
+    scene.east.start("Dock", "south", 0).receives(sent).sends(new B(7, "south"));
     scene.pass(ofSeconds(3));
 
     assertThat(scene.counts("r").held()).isZero();

@@ -152,6 +152,15 @@ public final class Arena {
     return sum;
   }
 
+  /** Its reads overlap only with no call between them, and {@link #get} is not always inlined. */
+  long sumOfEveryOther(int[] addresses, int end) {
+    long sum = 0;
+    for (int at = 0; at < end; at += 2) {
+      sum += chunks[addresses[at] >>> OFFSET_BITS].get(addresses[at] & OFFSET_MASK);
+    }
+    return sum;
+  }
+
   long get(int address) {
     return chunks[address >>> OFFSET_BITS].get(address & OFFSET_MASK);
   }

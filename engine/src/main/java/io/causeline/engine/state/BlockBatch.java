@@ -38,11 +38,7 @@ final class BlockBatch {
 
   /** The first loop finds the pages. Copying then fetches more lines at once than a loop can. */
   private void warm(Arena arena) {
-    long sum = 0;
-    for (int at = 0; at < wantedEnd; at += 2) {
-      sum += arena.get(wanted[at]);
-    }
-    warmth += sum;
+    warmth += arena.sumOfEveryOther(wanted, wantedEnd);
     for (int at = 0; at < wantedEnd; at += 2) {
       if (wanted[at + 1] > 1) {
         arena.read(wanted[at], discarded, wanted[at + 1]);
