@@ -13,7 +13,7 @@ import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.SpareTime;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.judge.Counts;
+import io.causeline.engine.judge.partition.Counts;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.pieces.Piece;

@@ -3,6 +3,7 @@ package io.causeline.engine.judge;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.plan.Check;
 import io.causeline.wire.Keys;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;

@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.partition.TriggerState;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Notes;

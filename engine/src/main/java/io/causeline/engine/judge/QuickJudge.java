@@ -1,6 +1,8 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.judge.EncodedValues.Layout;
+import io.causeline.engine.judge.partition.Counts;
+import io.causeline.engine.judge.partition.TriggerState;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;

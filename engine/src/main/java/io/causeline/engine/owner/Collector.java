@@ -3,7 +3,7 @@ package io.causeline.engine.owner;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.judge.Output;
+import io.causeline.engine.judge.partition.Output;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.FiledTrigger;

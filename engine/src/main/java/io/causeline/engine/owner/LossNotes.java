@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.Unjudged;
-import io.causeline.engine.judge.JudgedPartition;
+import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Loss;

@@ -2,7 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.judge.JudgedPartition;
+import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.owner.late.Snapshot;

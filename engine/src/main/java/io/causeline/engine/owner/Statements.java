@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.judge.Counts;
+import io.causeline.engine.judge.partition.Counts;
 import io.causeline.engine.plan.Plan;
 import io.causeline.report.NodeState;
 import io.causeline.report.Totals;

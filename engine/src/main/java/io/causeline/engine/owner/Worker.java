@@ -2,8 +2,8 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
-import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.judge.Visit;
+import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.protocol.Cell;

@@ -6,7 +6,7 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.judge.Counts;
+import io.causeline.engine.judge.partition.Counts;
 import io.causeline.engine.past.Keepers;
 import io.causeline.engine.past.PastRecords;
 import io.causeline.engine.past.Stretch;

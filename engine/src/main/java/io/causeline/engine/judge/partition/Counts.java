@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.partition;
 
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -112,7 +112,7 @@ public final class Counts {
     return lostMatches;
   }
 
-  void add(long time, Check check, Kind kind, long amount) {
+  public void add(long time, Check check, Kind kind, long amount) {
     int at = check.index * KINDS + kind.ordinal();
     if (time > currentEnd || time <= currentEnd - Slices.MICROS || at >= current.length) {
       turnTo(Slices.lastMicro(Slices.of(time)), check);
@@ -138,7 +138,7 @@ public final class Counts {
    * Moves a trigger from the unchecked to another verdict. It may have been flagged at a later time
    * than that was settled, so this goes with the latest counts.
    */
-  void decideUnchecked(long time, Check check, Kind verdict) {
+  public void decideUnchecked(long time, Check check, Kind verdict) {
     long latest = bySlice.isEmpty() ? time : Math.max(time, bySlice.lastKey());
     add(time > since ? latest : time, check, verdict, 1);
     add(latest, check, Kind.UNCHECKED, -1);

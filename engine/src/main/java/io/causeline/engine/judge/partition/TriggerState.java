@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.partition;
 
 import io.causeline.engine.protocol.Use;
 
@@ -7,7 +7,7 @@ import io.causeline.engine.protocol.Use;
  * it leaves {@link #NEW}, and once more under its verdict. A report moves it from the unchecked to
  * the violated.
  */
-enum TriggerState {
+public enum TriggerState {
   /** It has not been judged, and may yet turn out to be no trigger. */
   NEW,
   OPEN,
@@ -18,7 +18,7 @@ enum TriggerState {
   REPORTED_AND_UNCHECKED;
 
   /** What can happen to a trigger. */
-  enum Change {
+  public enum Change {
     CONFIRMED,
     DOUBTED,
     BROKEN
@@ -35,23 +35,23 @@ enum TriggerState {
     {REPORTED_AND_UNCHECKED, REPORTED_AND_UNCHECKED, REPORTED_AND_UNCHECKED}
   };
 
-  static TriggerState of(long use) {
+  public static TriggerState of(long use) {
     return ALL[Use.state(use)];
   }
 
-  TriggerState after(Change change) {
+  public TriggerState after(Change change) {
     return NEXT[ordinal()][change.ordinal()];
   }
 
-  boolean hasVerdict() {
+  public boolean hasVerdict() {
     return this != NEW && this != OPEN;
   }
 
-  boolean isReported() {
+  public boolean isReported() {
     return this == REPORTED || this == REPORTED_AND_UNCHECKED;
   }
 
-  boolean isUnderGap() {
+  public boolean isUnderGap() {
     return this == UNCHECKED || this == REPORTED_AND_UNCHECKED;
   }
 }

@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.partition;
 
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.loss.Coverage;
@@ -52,12 +52,12 @@ public final class JudgedPartition {
   }
 
   /** Each clause has its own budget, so that a costly rule costs only its own verdicts. */
-  boolean isOutOfWork(Check check, long now) {
+  public boolean isOutOfWork(Check check, long now) {
     workAskedAt = Math.max(workAskedAt, now);
     return workAskedAt < outOfWorkUntil && workBudget(check).isSpent(workAskedAt);
   }
 
-  void spendWork(Check check, long amount, long now) {
+  public void spendWork(Check check, long amount, long now) {
     Budget budget = workBudget(check);
     budget.spend(amount, Math.max(workAskedAt, now));
     outOfWorkUntil = Math.max(outOfWorkUntil, budget.spentUntil());

@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.partition;
 
 import io.causeline.engine.plan.Check;
 import java.util.Arrays;
@@ -19,7 +19,7 @@ public final class HeldSamples {
     void take(int checkIndex, int node, long time);
   }
 
-  void note(Check check, int node, long time) {
+  public void note(Check check, int node, long time) {
     int at = 2 * (check.index * PER_CHECK + (node & (PER_CHECK - 1)));
     if (at >= pairs.length) {
       pairs = Arrays.copyOf(pairs, 2 * (check.index + 8) * PER_CHECK);

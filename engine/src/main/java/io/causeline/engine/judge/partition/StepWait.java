@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.partition;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.wire.Slices;
@@ -20,7 +20,7 @@ public final class StepWait {
 
   private long periodEnd;
 
-  long micros() {
+  public long micros() {
     return micros;
   }
 
@@ -30,7 +30,7 @@ public final class StepWait {
   }
 
   /** Notes that an event came this long after its trigger. */
-  void noteEvent(long delayMicros) {
+  public void noteEvent(long delayMicros) {
     if (delayMicros >= Timing.STEPS_COUNTED_AFTER && delayMicros < Timing.STEPS_COUNTED_BY) {
       events[(int) (delayMicros / Slices.MICROS)]++;
     }

@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.partition;
 
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.gap.UncheckedTimes;

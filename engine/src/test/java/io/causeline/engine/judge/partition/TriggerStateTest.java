@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
