@@ -7,6 +7,9 @@ import io.causeline.engine.PlainJudgeTest.A;
 import io.causeline.engine.PlainJudgeTest.B;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A row keeps an event's values only while they are needed, and an id that is a field once. */
@@ -28,6 +31,42 @@ class ValuesInRowsTest {
     dock.wakes().sends(new B(7, 1));
     scene.pass(ofSeconds(3));
     assertThat(scene.engine.stateBytes()).isBetween(1L, (long) LONG_TEXT.length());
+  }
+
+  @Test
+  void anUndecidedEventKeepsItsValuesUntilItsOutcome() throws RuleException {
+    var yard =
+        new SlowDock(
+            """
+            when Shop sends Load(shipment: s)
+            must be followed by Shop sends Bill(shipment: s) within 5s
+            must be followed by Dock receives Load(shipment: s) within 5s""");
+    Role unsure =
+        new Role(
+            "Dock",
+            List.of("Dock", "Crane"),
+            "Dock",
+            Role.Nature.PLAIN,
+            1,
+            0,
+            true,
+            0,
+            true,
+            false,
+            0,
+            "");
+    long load = yard.shop.sends("Load");
+    yard.shop.sends("Bill");
+    SlowDock.Player dock = yard.new Player(unsure);
+    long start = dock.last;
+    long step = dock.receives(RecordKind.STEP, "Load", load);
+    yard.scene.pass(ofSeconds(1));
+    dock.tells(RecordKind.CONFIRMED, start, SlowDock.role("Dock"));
+    dock.tells(RecordKind.CONFIRMED, step, SlowDock.role("Dock"));
+    yard.scene.pass(ofSeconds(8));
+
+    assertThat(yard.scene.reports()).isEmpty();
+    assertThat(yard.scene.counts("r").held()).isEqualTo(2);
   }
 
   @Test

@@ -189,7 +189,7 @@ public final class Row {
     boolean keepsValues = (head & Cell.UNDECIDED) != 0;
     for (; at != rest; at++) {
       long use = all[at];
-      keepsValues |= needsValues[Use.slot(use)] | (use & Use.UNSURE) != 0;
+      keepsValues |= needsValues[Use.slot(use)] || (use & Use.UNSURE) != 0;
       all[end] = use;
       end += Math.min(1, Use.slot(use));
     }
