@@ -62,6 +62,7 @@ public final class ChainBuilder {
   final long clock;
   private final Graph graph;
   private final Flow flow;
+  private final Descriptions described;
   private final Map<String, Placed> events = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
 
@@ -90,6 +91,7 @@ public final class ChainBuilder {
     this.flow = flow;
     this.graph = graph;
     this.clock = clock;
+    described = graph.resume(Descriptions.class, () -> new Descriptions(graph));
   }
 
   /** Fetches some events' causes side by side, before any event is built from them. */
@@ -97,7 +99,7 @@ public final class ChainBuilder {
     List<Runnable> work = new ArrayList<>();
     for (long id : events) {
       Supplier<Optional<Vertex>> event = () -> Optional.ofNullable(graph.findForChain(id, clock));
-      work.add(() -> event.get().ifPresent(it -> Causes.nearest(graph, it, 2 * EVENTS_MAX)));
+      work.add(() -> event.get().ifPresent(it -> Causes.fetchNearest(graph, it, 2 * EVENTS_MAX)));
       work.add(() -> event.get().ifPresent(it -> Effects.promptReceives(graph, it)));
     }
     NotYet.afterAll(work, Runnable::run);
@@ -245,7 +247,7 @@ public final class ChainBuilder {
     Vertex found = find(record);
     require(found != null, Cuts.EVENT);
     lacksEvents |= found == null;
-    return found == null ? null : place(found, 0, kindOf(found), found);
+    return found == null ? null : place(found, 0, found);
   }
 
   /**
@@ -260,7 +262,7 @@ public final class ChainBuilder {
     }
     List<Vertex> receives = Effects.promptReceives(graph, send);
     recipients.put(
-        shown.id(), receives.stream().map(it -> describe("", it, kindOf(it), it).who()).toList());
+        shown.id(), receives.stream().map(it -> described.of(it, 0, it).event().who()).toList());
     receives.stream()
         .filter(receive -> receive.kind() == RecordKind.DEAD_LETTER)
         .limit(1)
@@ -554,24 +556,16 @@ public final class ChainBuilder {
     lacksEvents |= sender == null || message == null;
     return sender == null || message == null
         ? null
-        : place(sender, receive.causeIndex, Event.Kind.SEND, message);
+        : place(sender, receive.causeIndex, message);
   }
 
-  private Event place(Vertex record, int index, Event.Kind kind, Vertex message) {
+  private Event place(Vertex record, int index, Vertex message) {
     if (record.type.role.provisional()) {
       graph.noteUndecidedInChain(record.clock);
     }
-    String id = idOf(record.id, index);
-    return events
-        .computeIfAbsent(
-            id,
-            unused -> {
-              Event event = describe(id, record, kind, message);
-              // An aside may give its line to the send that comes right after it.
-              boolean isNext = index == 1 && record.kind() == RecordKind.ASIDE;
-              return new Placed(isNext ? located(event, record) : event, record, index);
-            })
-        .event();
+    Placed placed = described.of(record, index, message);
+    Placed known = events.putIfAbsent(placed.id(), placed);
+    return (known != null ? known : placed).event();
   }
 
   /** The id of a record's own event, or from index 1 of a later send that has no record. */
@@ -588,82 +582,7 @@ public final class ChainBuilder {
             Integer.parseInt(id.substring(0, dash)), Long.parseLong(id.substring(dash + 1)));
   }
 
-  private Event describe(String id, Vertex record, Event.Kind kind, Vertex message) {
-    Role role = record.type.role;
-    Shape shape = message.type.shape;
-    boolean thread = role.nature() == Role.Nature.THREAD;
-    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-    @Nullable Object[] values = message.shownValues();
-    for (int field = 0; field + 1 < values.length; field++) {
-      Object value = values[field + 1];
-      if (value != Values.UNREADABLE) {
-        fields.put(message.type.fields().get(field), value);
-      }
-    }
-    fields.keySet().removeAll(TraceFields.ALL);
-    String name =
-        shape != null
-            ? shape.name()
-            : kind == Event.Kind.SEND && message.kind() == RecordKind.START ? "(spawn)" : null;
-    if (CrossingRecord.isWrite(message.type) || CrossingRecord.isAnyRead(message.type)) {
-      name = CrossingFields.nameOf(message);
-      fields = CrossingFields.of(message);
-    }
-    if (record.kind() == RecordKind.STOP && message.type.gathersCompletions()) {
-      // A parent has gathered the notices of many children.
-      name = "(death notice)";
-    }
-    Event event =
-        new Event(
-            id,
-            kind,
-            graph.roster.nameOf(record.node()),
-            thread
-                ? null
-                : role.kind()
-                    + "/"
-                    + (record.actorId() == Values.UNREADABLE ? "?" : record.actorId()),
-            thread ? null : role.className(),
-            thread ? String.valueOf(record.actorId()) : null,
-            thread ? null : StepNumber.of(graph, record),
-            record.onStrand
-                && record.kind() != RecordKind.ROOT
-                && record.kind() != RecordKind.DEAD_LETTER,
-            name,
-            fields,
-            Times.instant(record.clock));
-    NodeState node = graph.roster.get(record.node());
-    event = node == null ? event : event.deployedAs(node.service(), node.version());
-    String path = record.type.role.hasAncestry() ? record.path() : null;
-    event = path == null ? event : event.at(path);
-    Trace trace = record.id == message.id ? traceOf(record.type, values) : null;
-    event = trace == null ? event : event.within(trace);
-    return record.id == message.id ? located(event, record) : event;
-  }
-
-  /** A record of an older agent may have only the lines of other events, which are left out. */
-  private static Event located(Event event, Vertex record) {
-    Shape shape = record.type.shape;
-    List<String> lines =
-        shape != null && shape.source().exact() ? shape.source().lines() : List.of();
-    return lines.isEmpty()
-        ? event
-        : event.from(lines.get(0), lines.size() > 1 ? lines.get(1) : null);
-  }
-
-  private static @Nullable Trace traceOf(RecordType type, @Nullable Object[] values) {
-    int place = 1 + Collections.indexOfSubList(type.fields(), TraceFields.ALL);
-    return place > 0 && values[place + 2] instanceof Boolean sampled
-        ? new Trace(String.valueOf(values[place]), String.valueOf(values[place + 1]), sampled)
-        : null;
-  }
-
   private static boolean isEvent(Vertex record) {
     return record.kind() != RecordKind.ASIDE || record.receivesMessage();
-  }
-
-  private static Event.Kind kindOf(Vertex record) {
-    EventKind kind = CrossingRecord.isWrite(record.type) ? EventKind.SEND : record.type.event();
-    return kind == null ? Event.Kind.RECEIVE : Event.Kind.valueOf(kind.name());
   }
 }

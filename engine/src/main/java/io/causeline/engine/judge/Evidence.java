@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.order.NotYet;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Cuts;
 import io.causeline.engine.chain.DeadLetters;
@@ -49,6 +50,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Evidence {
   private static final int MATCHES_SHOWN = 3;
+
+  private static final class Fetched {
+    List<LongArrayList> paths = List.of();
+    List<LongArrayList> sequence = List.of();
+    Ways.@Nullable Way way;
+  }
 
   private final Key key;
   private final Row row;
@@ -201,15 +208,14 @@ final class Evidence {
     Check check = trial.check;
     Clause clause = check.clause;
     Graph graph = key.graph();
-    // A chain gives up on old records after many rounds, but a report cannot do without these.
-    for (int cell : matches) {
-      graph.find(row.id(cell), Walk.CAUSES, 0);
-    }
     lack = Doubt.EVIDENCE;
+    // The stored report has the explanation already.
+    boolean grows = row.notes.get(Keys.code(id)) != Notes.ABSENT;
     graph.takeUndecidedInChain();
-    List<LongArrayList> paths = forbiddenPaths(trial, ruling);
+    Fetched fetched = fetch(trial, ruling, matches, grows);
+    List<LongArrayList> paths = fetched.paths;
     boolean lacksPath = ruling.isPresumed && paths.removeIf(LongArrayList::isEmpty);
-    List<LongArrayList> sequence = ways.ofSequence(trial);
+    List<LongArrayList> sequence = fetched.sequence;
     flow = new Flow(check.rule, trial.bindings);
     flow.needs(trial.record);
     flow.needsToo(record -> row.notes.get(neededCode(trial, record)) != Notes.ABSENT);
@@ -220,14 +226,7 @@ final class Evidence {
     Stream.concat(paths.stream(), sequence.stream())
         .flatMapToLong(LongArrayList::longStream)
         .forEach(flow::needs);
-    ChainBuilder.fetch(
-        graph,
-        IntStream.concat(IntStream.of(trial.cell), matches.intStream())
-            .mapToLong(row::id)
-            .toArray(),
-        trial.clock);
-    Ways.Way way =
-        check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
+    Ways.Way way = fetched.way;
     ChainBuilder triggersCauses = matches.isEmpty() ? newChain(trial) : causesOf(trial.cell, trial);
     var outside = new OutsideOrder(key, orders, trial, ruling, matches);
     boolean atRoot =
@@ -279,7 +278,7 @@ final class Evidence {
     undecidedAt = graph.takeUndecidedInChain();
     chain.require(undecidedAt == 0, Cuts.UNDECIDED);
     // What only explains comes last, so that its questions take no rounds from what is owed.
-    if (way != null && violated) {
+    if (way != null && violated && !grows) {
       ways.explain(chain, trigger, way, trial, ruling, matched.isEmpty());
     }
     DeadLetters.explain(graph, chain, trial.record);
@@ -322,6 +321,37 @@ final class Evidence {
         check.rule.clauseFingerprints().get(clause.number() - 1),
         null,
         0);
+  }
+
+  /** Asks for a report's parts side by side, so that they share their rounds. */
+  private Fetched fetch(Trial trial, Ruling ruling, IntArrayList matches, boolean grows) {
+    Graph graph = key.graph();
+    Fetched fetched = new Fetched();
+    List<Runnable> parts = new ArrayList<>();
+    // A chain gives up on old records after many rounds, but a report cannot do without these.
+    matches.forEach((int cell) -> parts.add(() -> graph.find(row.id(cell), Walk.CAUSES, 0)));
+    parts.add(() -> fetched.paths = forbiddenPaths(trial, ruling));
+    parts.add(() -> fetched.sequence = ways.ofSequence(trial));
+    long[] events =
+        IntStream.concat(IntStream.of(trial.cell), matches.intStream()).mapToLong(row::id).toArray();
+    parts.add(() -> ChainBuilder.fetch(graph, events, trial.clock));
+    boolean hasWay = trial.check.relation.forward() && !trial.check.clause.negated();
+    // A stored report has its way, which a further match needs only to show how it follows.
+    boolean mayGoWithout = grows && !trial.check.hasSteps;
+    if (hasWay && !mayGoWithout) {
+      parts.add(() -> fetched.way = ways.toActor(trial, ruling));
+    }
+    NotYet.afterAll(parts, Runnable::run);
+    if (hasWay && mayGoWithout && !matches.intStream().allMatch(it -> isEffect(it, trial))) {
+      fetched.way = ways.toActor(trial, ruling);
+    }
+    return fetched;
+  }
+
+  private boolean isEffect(int cell, Trial trial) {
+    var causes = new ChainBuilder(key.graph(), trial.clock, new Flow(trial.check.rule, trial.bindings));
+    causes.addCauses(row.id(cell));
+    return causes.leads(trial.record, row.id(cell));
   }
 
   private static long neededCode(Trial trial, long record) {

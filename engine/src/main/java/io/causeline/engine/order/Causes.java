@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks the causes relation backward. A record has one cause, or two where a result is read. */
 public final class Causes {
+  private record Nearest(long record, int limit) {}
+
   private final Graph graph;
   private final Reached walk = new Reached(-1);
   private final List<Reached.Visit> overruns = new ArrayList<>();
@@ -92,12 +94,14 @@ public final class Causes {
         own -> new Causes(graph, a, to, through, own, graph.budget).decide(a));
   }
 
-  /** A record and its nearest causes, as far as they can be found, up to a strand's waits. */
-  public static List<Vertex> nearest(Graph graph, Vertex record, int limit) {
-    Causes causes = new Causes(graph, null, record, null, OwnActors.ON_TRUST, limit);
+  /** Fetches a record's nearest causes, as far as they can be found, up to a strand's waits. */
+  public static void fetchNearest(Graph graph, Vertex record, int limit) {
+    Causes causes =
+        graph.resume(
+            new Nearest(record.id, limit),
+            () -> new Causes(graph, null, record, null, OwnActors.ON_TRUST, limit));
     causes.expandAll();
     causes.followOverruns();
-    return causes.walk.inOrder.stream().map(visit -> visit.record).toList();
   }
 
   /** A record and all that may cause it from a time on. Null unless every one is known. */

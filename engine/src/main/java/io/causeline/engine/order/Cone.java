@@ -45,6 +45,7 @@ final class Cone {
   private int askedCount;
   private long askedThrough;
   private long span;
+  private int widening = 2;
   private int limit = FIRST_LIMIT;
 
   /**
@@ -60,6 +61,12 @@ final class Cone {
     lastSlice = Math.min(graph.moment.lastSlice(), Slices.of(until));
 
     add(first, null);
+  }
+
+  /** For a cone that will most likely be asked to its end, so that it takes fewer rounds. */
+  Cone widenedFast() {
+    widening = 8;
+    return this;
   }
 
   void add(Vertex record, Reached.@Nullable Visit from) {
@@ -89,7 +96,7 @@ final class Cone {
       graph.spend((long) Graph.WORK_PER_RECORD * lookup.reply.records.size());
       partial |= lookup.reply.partial;
       boolean foundLittle = lookup.reply.records.size() < limit;
-      span = foundLittle ? Math.min(2 * span, Integer.MAX_VALUE) : Math.max(1, span / 2);
+      span = foundLittle ? Math.min(widening * span, Integer.MAX_VALUE) : Math.max(1, span / 2);
       limit = foundLittle ? limit : Math.min(2 * limit, LIMIT_MAX);
       addLinked(lookup.reply.records);
       lookup = null;

@@ -39,7 +39,7 @@ public final class Effects {
       this.until = until;
       Persisted persisted = Persisted.of(graph, first);
       long begins = persisted.earliest(first);
-      cone = new Cone(graph, first, Walk.CAUSES, until, 2, any -> true);
+      cone = new Cone(graph, first, Walk.CAUSES, until, 2, any -> true).widenedFast();
       crossings =
           new SearchCrossings(
               graph, begins - graph.skewSince(begins), until, this::reach, (write, read) -> {});

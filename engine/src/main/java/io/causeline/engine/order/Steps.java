@@ -57,9 +57,10 @@ public final class Steps {
       List<Vertex> steps = inOrder(reply, actor);
       graph.spend(2L * reply.records.size());
       int first = 0;
+      // Mostly all are after the trigger, or else none is, since its message is still on its way.
       for (int after = steps.size(), probe = 0;
           trigger != null && first < after;
-          probe = (first + after) / 2) {
+          probe = probe == 0 ? after - 1 : (first + after) / 2) {
         Order order = Search.before(graph, trigger, steps.get(probe).id, null);
         if (order.answer() == Answer.UNKNOWN) {
           return new Found(List.of(), order.doubt());
