@@ -1,8 +1,6 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.base.Locator;
-import io.causeline.recorder.base.Memory;
-import io.causeline.recorder.base.Sites;
+import io.causeline.recorder.ring.Dates;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.SendFinder;
@@ -655,8 +653,8 @@ public final class RecordWriter {
     } finally {
       payload.inUse = false;
     }
-    boolean tellsNews = kind == RecordKind.STEP && reading.role.stepsCount && dateOfCause == 0;
-    payload.endWithDate(tellsNews ? -actor.newsAfter(activity.latest) : dateOfCause);
+    boolean tellsNews = kind == RecordKind.STEP && reading.role.stepsCount;
+    payload.endWithDate(Dates.of(dateOfCause, tellsNews ? actor.newsAfter(activity.latest) : 0));
     if (!activity.onStrand) {
       actor.hear(activity.latest, sentAt);
     }

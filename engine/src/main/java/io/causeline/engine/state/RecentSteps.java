@@ -50,7 +50,7 @@ public final class RecentSteps {
     int left = steps;
     for (Taken slice : taken) {
       int own = slice.slice > Slices.of(until) ? 0 : slice.actors.stepsOf(fingerprint);
-      if (byNews && own > 1 && slice.actors.newsOf(fingerprint) < from) {
+      if (byNews && own > 0 && slice.actors.newsOf(fingerprint) < from) {
         return left > 0;
       }
       left -= own;

@@ -26,8 +26,7 @@ import io.causeline.wire.Stamp;
  * payload   3 words: [a hold] [the reading's definition] [an identity] the actor's id, fields
  * </pre>
  *
- * If the record is dated, the last word of its overflow is the clock of its cause, or its actor's
- * {@linkplain io.causeline.wire.batch.BatchWriter#news news}, negated.
+ * If the record is dated, the last word of its overflow has its {@link Dates}.
  */
 public final class Ring {
   /** What {@link #claim} returns when there is no room. */

@@ -264,7 +264,7 @@ public final class RingReader {
     return run[at + Ring.CAUSE];
   }
 
-  /** The clock of a cause that is old and on another node, or the actor's news negated, or 0. */
+  /** Its {@link Dates}, or 0. */
   public long date() {
     return (header & Ring.DATED) == 0 ? 0 : payload.words[INLINE_WORDS + overflowOf(header) - 1];
   }

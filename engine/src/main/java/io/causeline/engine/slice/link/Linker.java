@@ -52,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  * record is never taken for an event that did not happen.
  */
 public final class Linker {
+  /** An actor whose message was sent so many slices ago is behind, like one that is busy. */
+  private static final int STALE_SLICES = 5;
+
   private final Decoder decoder;
   private final Plan noRules = new Plan();
   private final long searchMicros;
@@ -420,7 +423,8 @@ public final class Linker {
       long address = RecordType.address(kind, records.idCode(position));
       index.add(RecordIndex.stepsKey(address), position);
       stepped.add(Outline.tally(Outline.fingerprint(address), steps));
-      if (steps > 1 && news < records.clock(position) - Timing.STEPS_COUNTED_AFTER) {
+      if (news < records.clock(position) - Timing.STEPS_COUNTED_AFTER
+          && (steps > 1 || !records.table.seemsWithin(records.cause(position), STALE_SLICES))) {
         heard.add(Outline.fingerprint(address));
         heard.add(news);
       }

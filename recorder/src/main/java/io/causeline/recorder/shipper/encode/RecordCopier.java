@@ -1,7 +1,7 @@
 package io.causeline.recorder.shipper.encode;
 
-import io.causeline.recorder.RoleReader;
-import io.causeline.recorder.base.KeyedHash;
+import io.causeline.recorder.ring.Dates;
+import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.fields.Definition;
 import io.causeline.recorder.fields.IdForm;
 import io.causeline.recorder.ring.Hold;
@@ -250,10 +250,11 @@ final class RecordCopier {
     long cause = possibleCause(ring.cause(), tick, record);
     writer.cause(cause, index).message(reading.shape);
     long date = ring.date();
-    if (date < 0) {
-      writer.news(-date);
-    } else if (date > 0 && Stamp.isRecord(cause)) {
-      writer.dateCause(cause, date);
+    if (Dates.news(date) != 0) {
+      writer.news(Dates.news(date));
+    }
+    if (Dates.cause(date) != 0 && Stamp.isRecord(cause)) {
+      writer.dateCause(cause, Dates.cause(date));
     }
     for (boolean hashed : reading.hashed) {
       writer.value(hashed ? known.hash.of(payload.take()) : payload);
