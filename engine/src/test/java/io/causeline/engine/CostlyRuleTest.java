@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule whose searches take more time than the monitors have. */
 class CostlyRuleTest {
@@ -121,7 +120,6 @@ class CostlyRuleTest {
 
   /** noted-58. Answers take long, but no monitor has anything to do meanwhile. */
   @Test
-  @ExpectedToFail(value = "noted-58", withExceptions = AssertionError.class)
   void doesNotGiveWayOnIdleMonitorsWhoseAnswersAreSlow() {
     scene.delayMessages(ofMillis(700));
     run(10, 0);

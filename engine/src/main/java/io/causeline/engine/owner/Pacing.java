@@ -31,6 +31,9 @@ final class Pacing {
 
   private static final int FEW_LONG_SEARCHES = 4;
 
+  /** A search with its chain takes about so many rounds of questions. */
+  private static final int USUAL_ROUNDS = 10;
+
   private static final int SLOW_ANSWERS_MAX = 100;
   private static final double BUSY_SHARE = 0.5;
 
@@ -168,13 +171,14 @@ final class Pacing {
   }
 
   private boolean searchesAreSlow(List<Partition> all) {
+    long usual = Math.max(Timing.RETRY, USUAL_ROUNDS * questions.networkMicros());
     return questions.slowAnswers() > 0
         || all.stream()
             .map(each -> each.pass)
             .anyMatch(
                 pass ->
                     !pass.canTake()
-                        || pass.keysWaitingBefore(pass.moment.frontier() - Timing.RETRY) > 0);
+                        || pass.keysWaitingBefore(pass.moment.frontier() - usual) > 0);
   }
 
   /** Late passes ask the same monitors as the present does, so they pause while any is behind. */

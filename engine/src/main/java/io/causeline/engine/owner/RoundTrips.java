@@ -1,0 +1,36 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.Timing;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How long an answer takes at best. A queue empties now and then, so what even the quickest answers
+ * take is the network's time, and asking less would not shorten it.
+ */
+final class RoundTrips {
+  /** An answer counts for one or two such periods. */
+  private static final long PERIOD_MICROS = 3 * Timing.PROMISE;
+
+  /** By monitor, the quickest of this period and of the one before. */
+  private Map<String, Long> latest = new HashMap<>();
+
+  private Map<String, Long> earlier = Map.of();
+  private long periodEnd;
+
+  void note(String monitor, long micros, long now) {
+    if (now >= periodEnd) {
+      earlier = latest;
+      latest = new HashMap<>();
+      periodEnd = now + PERIOD_MICROS;
+    }
+    latest.merge(monitor, micros, Math::min);
+  }
+
+  /** That of the second nearest monitor, or 0. The nearest is this one, with no network between. */
+  long leastMicros() {
+    Map<String, Long> all = new HashMap<>(earlier);
+    latest.forEach((monitor, micros) -> all.merge(monitor, micros, Math::min));
+    return all.values().stream().sorted().skip(1).findFirst().orElse(0L);
+  }
+}
