@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.recorder.BuiltIn;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMillis;
@@ -70,6 +71,26 @@ class SlowFlowsTest {
 
     assertThat(busy.scene.counts("confirmed").held()).isEqualTo(1);
     assertThat(busy.scene.engine.questions()).isZero();
+  }
+
+  /** Such messages are old enough to be dated, and their steps come one to a slice. */
+  @ParameterizedTest(name = "overtaken: {0}")
+  @ValueSource(booleans = {false, true})
+  void soDoThoseOfABacklogOfManySeconds(boolean isOvertaken) throws RuleException {
+    var busy = new Backlog(CONFIRMED);
+    busy.scene.pass(ofSeconds(6));
+    busy.work(1);
+    Sent release = busy.dock.wakes().sends(new Release(7));
+    Sent later = busy.dock.wakes().sends("later");
+    for (int step = 0; step < 20; step++) {
+      busy.scene.pass(ofMillis(100));
+      busy.truck.receives(isOvertaken && step == 10 ? later : busy.mailbox.remove());
+    }
+    busy.truck.receives(release).sends(new Confirm(7));
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(shipments(busy.scene.reports())).isEqualTo(isOvertaken ? List.of(7L) : List.of());
+    assertThat(busy.scene.engine.questions() > 0).isEqualTo(isOvertaken);
   }
 
   @ParameterizedTest
@@ -174,6 +195,47 @@ class SlowFlowsTest {
 
     assertThat(scene.reports()).hasSize(swapped ? 2 : 0);
     assertThat(scene.engine.questions() > 0).isEqualTo(swapped);
+  }
+
+  @ParameterizedTest(name = "the ack leads to: {0}")
+  @ValueSource(strings = {"the callback", "the result", "neither"})
+  void aWalkFollowsBothACallbackAndItsResult(String way) throws RuleException {
+    Scene scene =
+        scene(
+            "rule paid { when Dock sends Release(shipment: s)"
+                + " must be caused by Bank sends Ack(shipment: s) within 1m }");
+    Sent ack = scene.east.start("Bank", 1).wakes().sends(new Ack(7));
+    Entity clerk = scene.west.start("Clerk", 1);
+    Entity store = scene.east.start("Store", 1);
+    Sent setUp = (way.equals("the callback") ? clerk.receives(ack) : clerk.wakes()).sends(BuiltIn.TASK);
+    Sent result = (way.equals("the result") ? store.receives(ack) : store.wakes()).sends("stored");
+    Sent go = scene.west.task(setUp).joins(result).sends("go");
+    scene.west.start("Dock", 1).receives(go).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).hasSize(way.equals("neither") ? 1 : 0);
+    assertThat(scene.engine.questions() > 0).isEqualTo(way.equals("neither"));
+  }
+
+  @Test
+  void aReceiveIsAWitnessHoweverQuietItsSendersNodeHasBecome() throws RuleException {
+    Scene scene =
+        scene(
+            "rule paid { when Dock sends Release(shipment: s)"
+                + " must be preceded by Bank sends Ack(shipment: s) within 1m }");
+    Entity dock = scene.west.start("Dock", 1);
+    Entity bank = scene.east.start("Bank", 1);
+    Sent ack = bank.wakes().sends(new Ack(7));
+    IntStream.range(0, 6_000).forEach(at -> bank.wakes());
+    scene.pass(ofSeconds(5));
+    bank.wakes();
+    dock.receives(ack);
+    scene.pass(ofSeconds(1));
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+    assertThat(scene.engine.questions()).isZero();
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class Cell {
   public static final int VALUE_WORDS_MAX = (1 << 16) - 1;
 
   /** A first receive's clock is no more than this after its send's. */
-  public static final long FIRST_RECEIVE_WITHIN = 2_000_000;
+  public static final long FIRST_RECEIVE_WITHIN = 7_800_000;
 
   public static final long ON_STRAND = 1L << 48;
   public static final long HAS_FIRST_RECEIVE = 1L << 49;

@@ -10,7 +10,6 @@ import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.order.NotYet;
-import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.RecordKind;
@@ -27,7 +26,7 @@ import java.util.stream.Collectors;
  */
 final class Linking {
   /** A message that does not carry the key is shown if it was received so soon. */
-  private static final long RECEIVED_WITHIN = Cell.FIRST_RECEIVE_WITHIN;
+  private static final long RECEIVED_WITHIN = 2_000_000;
 
   /** After so many rounds of questions, what has not come counts as lost. */
   private static final int ROUNDS_MAX = 400;

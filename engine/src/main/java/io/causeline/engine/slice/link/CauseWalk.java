@@ -41,7 +41,7 @@ final class CauseWalk {
   /** The parent's position, if the walk has ended at it in this slice. */
   int parentAt;
 
-  /** Whether {@link #parent} is merely the first cause that lies in another slice. */
+  /** Whether {@link #parent} is merely the first cause in an earlier slice, which is worth asking. */
   boolean unfinished;
 
   /** Of an unfinished walk: the last actor on the way, or 0 if that was a continuation. */
@@ -51,6 +51,7 @@ final class CauseWalk {
   long warmth;
 
   private final int[] ends = new int[READ_AHEAD + 1];
+  private final Branches branches = new Branches();
   private int mark;
   private int senderRoom;
 
@@ -131,8 +132,18 @@ final class CauseWalk {
     int child = from;
     // What a wait reads causes that read, but nothing after it.
     long hop = hops.hop(from) & ~(fromIsTheEvent ? Hops.WAIT : 0);
+    boolean hasForked = false;
     for (int left = CAUSES_MAX; left > 0 && (hop & Hops.HAS_CAUSE) != 0; left--) {
-      boolean staysInStep = Hops.readsOldResult(hop) && !(fromIsTheEvent && child == from);
+      // What came before a read causes what follows it, but not the read itself.
+      boolean isTheEvent = fromIsTheEvent && child == from;
+      if (!isTheEvent
+          && !hasForked
+          && Branches.secondCause(records, child, hop) != PieceTable.ELSEWHERE) {
+        hasForked = true;
+        left += branches.choose(records, child, mark) ? Branches.RECORDS_MAX : 0;
+      }
+      hop = hasForked ? branches.hopAt(records, child, hop) : hop;
+      boolean staysInStep = Hops.readsOldResult(hop) && !isTheEvent;
       if (!staysInStep && (hop & (Hops.CAUSE_IN_DOUBT | Hops.WAIT)) != 0) {
         flags &= ~Cell.SHARES_PARENTS_CAUSES;
       }
@@ -147,7 +158,8 @@ final class CauseWalk {
       long next = at == PieceTable.ELSEWHERE ? 0 : hops.hop(at);
       if ((next & Hops.PRESENT) == 0) {
         parent = staysInStep ? records.previous(child) : records.cause(child);
-        unfinished = records.table.isEarlier(parent);
+        unfinished =
+            records.table.isEarlier(parent) && (Hops.wasOnItsWay(hop) || records.mayFind(parent));
         lastActor = (hop & Hops.ON_STRAND) != 0 ? 0 : hops.actor(child);
         return;
       } else if (endsAt(records, at, next, staysInStep || (hop & Hops.CAUSE_IS_OWN) != 0)) {

@@ -302,7 +302,7 @@ final class CellWriter {
       compareOlderSteps(
           records, draft, stepsBack.ofAnotherActor(records, position, key, walk.parentAt));
     }
-    boolean goesOn = walk.unfinished && records.mayFind(walk.parent);
+    boolean goesOn = walk.unfinished;
     int senderCount =
         goesOn
             ? senderRoom

@@ -97,7 +97,6 @@ final class Handling {
     steppedKinds = type.mayBeStep() ? countedKinds : new String[0];
     steppedKindCodes = Arrays.stream(steppedKinds).mapToLong(Keys::code).toArray();
     hasStepsWithoutId = steppedKinds.length > 0 && !type.role.idComparable();
-    Role.Nature nature = type.role.nature();
     traits =
         Hops.flagsOf(type)
             | ((namedKind | kindOfAddress) == 0 ? 0 : Hops.NAMED)
@@ -105,17 +104,10 @@ final class Handling {
             | bit(COUNTED_STEP, steppedKinds.length > 0 && !hasStepsWithoutId)
             | bit(RECEIVE, !type.isTentative() && !type.precedesStart())
             | bit(OUTLIVES, type.role.outlivesIncarnations())
-            | bit(READS_RESULT, readsSureResult())
-            | bit(HAS_NO_STEPS, nature == Role.Nature.OPAQUE || nature == Role.Nature.THREAD)
+            | bit(READS_RESULT, Branches.readsSureResult(type))
+            | bit(HAS_NO_STEPS, Branches.hasNoSteps(type.role))
             | bit(EVENT, routes.length > 0)
             | bit(SPECIAL, isSpecial());
-  }
-
-  private boolean readsSureResult() {
-    return type.readsResult()
-        && (Hops.flagsOf(type) & Hops.CAUSE_IN_DOUBT) == 0
-        && !CrossingRecord.isRead(type)
-        && !type.isUndecided();
   }
 
   private boolean isSpecial() {

@@ -111,6 +111,14 @@ final class Hops {
     return (hop & 1) != 0;
   }
 
+  /**
+   * Whether an actor takes a message here. If its cause is old, it was slow, and is worth following
+   * as far back as owners can. Any other old cause is mostly a timer's or a service's set-up.
+   */
+  static boolean wasOnItsWay(long hop) {
+    return (hop & (ONE_CAUSE | ON_STRAND | SEND | CAUSE_IS_OWN)) == ONE_CAUSE;
+  }
+
   static boolean isEvent(long hop) {
     return hop >>> MARK_SHIFT != 0;
   }
@@ -162,8 +170,13 @@ final class Hops {
 
   /** {@code previousAt} may be {@link PieceTable#ELSEWHERE}. */
   void noteOldResult(int position, int previousAt, boolean hasNoSteps) {
+    words[2 * position] = byPrevious(hop(position), previousAt, hasNoSteps);
+  }
+
+  /** The hop of a read, as it would be if the result were old. */
+  static long byPrevious(long hop, int previousAt, boolean hasNoSteps) {
     int place = OLD_RESULT - 2 * previousAt - (hasNoSteps ? 1 : 0);
-    words[2 * position] = words[2 * position] & -1L << Integer.SIZE | Integer.toUnsignedLong(place);
+    return hop & -1L << Integer.SIZE | Integer.toUnsignedLong(place);
   }
 
   void putMissing(int from, int to) {

@@ -1,5 +1,7 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.wire.Slices;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
@@ -20,13 +22,11 @@ import org.jspecify.annotations.Nullable;
  * sends it lacks. It writes the requests to those slices' owners, and takes in the replies.
  */
 public final class OpenWitnesses {
-  /** So many slices back a walk usually takes one hop, and so many it goes in all at most. */
+  /** So many slices back a walk follows a timer or a callback, unless paths are long. */
   static final int USUAL_REACH = 12;
 
-  public static final int REACH_MAX = 60;
-
-  /** So many slices back a receive is offered to its send. */
-  static final int SENDS_REACH = 16;
+  /** So many slices back a message is followed. Their owners still have them decoded. */
+  public static final int REACH_MAX = (int) (Timing.OVERLOADED / Slices.MICROS) - 1;
 
   /** A walk's key, its parent, its flags with its room for senders, and its last actor. */
   private static final int WALK_WORDS = 4;
@@ -120,8 +120,7 @@ public final class OpenWitnesses {
       shareOf.apply(walks.getLong(WALK_WORDS * at + 1)).walks.add(at);
     }
     for (int at = 0; at < sends.size(); at++) {
-      Share share = shareOf.apply(Math.abs(sends.getLong(at)));
-      (own - share.slice > SENDS_REACH ? shares[0] : share).sends.add(at);
+      shareOf.apply(Math.abs(sends.getLong(at))).sends.add(at);
     }
     effects.deal(shareOf);
     endWalks(shares[0]);
@@ -185,8 +184,7 @@ public final class OpenWitnesses {
           walk.keepsRoom = (walks[at + 2] & KEEPS_ROOM) != 0;
           walk.resume(records, position, walks[at], walks[at + 2], walks[at + 3], room);
           out.varint(at / WALK_WORDS + 1).int64(walk.parent).int64(walk.lastActor);
-          boolean goesOn = walk.unfinished && records.mayFind(walk.parent);
-          out.int64(walk.flags | walk.senderCount | (goesOn ? UNFINISHED : 0));
+          out.int64(walk.flags | walk.senderCount | (walk.unfinished ? UNFINISHED : 0));
           for (int sender = 0; sender < walk.senderCount; sender++) {
             out.int64(walk.senders[2 * sender]).int64(walk.senders[2 * sender + 1]);
             out.varint(walk.names[sender]);

@@ -41,7 +41,7 @@ final class Receivers {
       receives = new int[firstOf.length];
     }
     count = 0;
-    latest = sliceEnd + Cell.FIRST_RECEIVE_WITHIN - (OpenWitnesses.SENDS_REACH + 1) * Slices.MICROS;
+    latest = sliceEnd + Cell.FIRST_RECEIVE_WITHIN - (OpenWitnesses.REACH_MAX + 1) * Slices.MICROS;
   }
 
   /** Takes the records that receive a message in their actor's own order, and are not tentative. */
@@ -84,7 +84,8 @@ final class Receivers {
 
   private boolean noteEarlier(Records records, int receive, long hop, OpenWitnesses open) {
     long cause = records.cause(receive);
-    if (records.table.isEarlier(cause) && records.mayFind(cause)) {
+    boolean isRecent = records.mayFind(cause);
+    if (records.table.isEarlier(cause) && (isRecent || Hops.wasOnItsWay(hop))) {
       long actor = records.hops.actor(receive);
       if ((hop & Hops.RECEIVES_CAUSE) != 0) {
         open.addReceive(cause, records.id(receive), actor);
@@ -92,7 +93,7 @@ final class Receivers {
       if (withEffects != 0) {
         open.addEffect(cause, records.id(receive), actor, keyOfActor(records, receive));
       }
-      return true;
+      return isRecent;
     }
     return false;
   }
