@@ -1,6 +1,5 @@
 package io.causeline.engine.chain;
 
-import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.NotYet;
@@ -55,6 +54,10 @@ public final class ChainBuilder {
   /** A record whose causes are to be added, and those whose waits led to it. */
   private record Cause(long record, Set<ShownWaits.Waiter> waiters) {}
 
+  private record CausesOf(long event, long clock) {}
+
+  private record Fetching(ChainBuilder chain, Queue<Cause> open) {}
+
   private static final int NEAREST_CAUSES = 6;
   private static final int CAUSES_TO_JOIN = 60;
   private static final String NOWHERE = "";
@@ -94,15 +97,22 @@ public final class ChainBuilder {
     described = graph.resume(Descriptions.class, () -> new Descriptions(graph));
   }
 
-  /** Fetches some events' causes side by side, before any event is built from them. */
-  public static void fetch(Graph graph, long[] events, long clock) {
-    List<Runnable> work = new ArrayList<>();
-    for (long id : events) {
-      Supplier<Optional<Vertex>> event = () -> Optional.ofNullable(graph.findForChain(id, clock));
-      work.add(() -> event.get().ifPresent(it -> Causes.fetchNearest(graph, it, 2 * EVENTS_MAX)));
-      work.add(() -> event.get().ifPresent(it -> Effects.promptReceives(graph, it)));
-    }
-    NotYet.afterAll(work, Runnable::run);
+  /**
+   * Fetches an event's causes and its prompt receives, and returns a chain of those causes that is
+   * only to be read. After each answer it goes on where it had to wait, and does not begin again.
+   */
+  public static ChainBuilder fetch(Graph graph, long event, long clock, Supplier<Flow> flow) {
+    Fetching fetching =
+        graph.resume(
+            new CausesOf(event, clock),
+            () -> new Fetching(new ChainBuilder(graph, clock, flow.get()), causesFrom(event)));
+    Runnable causes = () -> fetching.chain.addAll(event, fetching.open, EVENTS_MAX);
+    Runnable receives =
+        () ->
+            Optional.ofNullable(graph.findForChain(event, clock))
+                .ifPresent(it -> Effects.promptReceives(graph, it));
+    NotYet.afterAll(List.of(causes, receives), Runnable::run);
+    return fetching.chain;
   }
 
   private @Nullable Vertex find(long record) {
@@ -298,45 +308,57 @@ public final class ChainBuilder {
 
   /** The same, until the chain has grown by so many events. */
   public void addCauses(long record, int most) {
-    int limit = events.size() + most;
-    Queue<Cause> queue = new ArrayDeque<>(List.of(new Cause(record, Set.of())));
-    while (!queue.isEmpty()) {
-      Cause next = queue.remove();
+    addAll(record, causesFrom(record), events.size() + most);
+  }
+
+  private static Queue<Cause> causesFrom(long record) {
+    return new ArrayDeque<>(List.of(new Cause(record, Set.of())));
+  }
+
+  /** A cause that must wait stays first in the queue, and adding it again does no harm. */
+  private void addAll(long first, Queue<Cause> queue, int limit) {
+    for (; !queue.isEmpty(); queue.remove()) {
+      Cause next = queue.element();
+      long code = next.waiters.isEmpty() ? next.record : -next.record;
       Vertex at = find(next.record);
       if (at == null) {
         lackBefore(clock, null, next.record);
         continue;
-      } else if (!explained.add(next.waiters.isEmpty() ? at.id : -at.id)) {
+      } else if (explained.contains(code)) {
         continue;
-      }
-      if (events.size() >= limit) {
+      } else if (events.size() >= limit) {
         Placed last = events.get(idOf(at.id, 0));
         cutBefore(at.clock, last == null ? null : last.event(), Cuts.LIMIT);
-        continue;
-      }
-      noteIfRoot(at);
-      Event effect = event(at.id);
-      if (CrossingRecord.isUnstampedRead(at)) {
-        addWrite(at, effect, queue, next.waiters);
-      }
-      require(!CrossingRecord.isUntracedRead(at.type), effect, Cuts.POLLED);
-      // A strand's earlier waits were chosen together with this one.
-      if (at.kind() == RecordKind.JOIN && (!at.onStrand || at.id == record)) {
-        addHead(at, at.previous, effect, queue, next.waiters);
-      }
-      if (!at.receivesMessage()) {
-        addHead(at, at.cause, effect, queue, next.waiters);
-      } else if (find(at.cause) == null) {
-        lackBefore(at.clock, effect, at.cause);
-      } else if (at.causeIndex == 0) {
-        linkCause(event(at.cause), effect, Link.Kind.MESSAGE);
-        queue.add(new Cause(at.cause, next.waiters));
       } else {
-        Event send = plainSend(at);
-        linkCause(send, effect, Link.Kind.MESSAGE);
-        noteIfSharedRoot(at);
-        addHead(at, at.cause, send, queue, next.waiters);
+        addDirectCauses(at, at.id == first, next, queue);
       }
+      explained.add(code);
+    }
+  }
+
+  private void addDirectCauses(Vertex at, boolean isFirst, Cause next, Queue<Cause> queue) {
+    noteIfRoot(at);
+    Event effect = event(at.id);
+    if (CrossingRecord.isUnstampedRead(at)) {
+      addWrite(at, effect, queue, next.waiters);
+    }
+    require(!CrossingRecord.isUntracedRead(at.type), effect, Cuts.POLLED);
+    // A strand's earlier waits were chosen together with this one.
+    if (at.kind() == RecordKind.JOIN && (!at.onStrand || isFirst)) {
+      addHead(at, at.previous, effect, queue, next.waiters);
+    }
+    if (!at.receivesMessage()) {
+      addHead(at, at.cause, effect, queue, next.waiters);
+    } else if (find(at.cause) == null) {
+      lackBefore(at.clock, effect, at.cause);
+    } else if (at.causeIndex == 0) {
+      linkCause(event(at.cause), effect, Link.Kind.MESSAGE);
+      queue.add(new Cause(at.cause, next.waiters));
+    } else {
+      Event send = plainSend(at);
+      linkCause(send, effect, Link.Kind.MESSAGE);
+      noteIfSharedRoot(at);
+      addHead(at, at.cause, send, queue, next.waiters);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.engine.judge;
 
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Cuts;
@@ -332,9 +334,11 @@ final class Evidence {
     matches.forEach((int cell) -> parts.add(() -> graph.find(row.id(cell), Walk.CAUSES, 0)));
     parts.add(() -> fetched.paths = forbiddenPaths(trial, ruling));
     parts.add(() -> fetched.sequence = ways.ofSequence(trial));
-    long[] events =
-        IntStream.concat(IntStream.of(trial.cell), matches.intStream()).mapToLong(row::id).toArray();
-    parts.add(() -> ChainBuilder.fetch(graph, events, trial.clock));
+    Supplier<Flow> ofValues = () -> new Flow(trial.check.rule, trial.bindings);
+    IntFunction<ChainBuilder> causes =
+        cell -> ChainBuilder.fetch(graph, row.id(cell), trial.clock, ofValues);
+    parts.add(() -> causes.apply(trial.cell));
+    matches.forEach((int cell) -> parts.add(() -> causes.apply(cell)));
     boolean hasWay = trial.check.relation.forward() && !trial.check.clause.negated();
     // A stored report has its way, which a further match needs only to show how it follows.
     boolean mayGoWithout = grows && !trial.check.hasSteps;
@@ -342,16 +346,11 @@ final class Evidence {
       parts.add(() -> fetched.way = ways.toActor(trial, ruling));
     }
     NotYet.afterAll(parts, Runnable::run);
-    if (hasWay && mayGoWithout && !matches.intStream().allMatch(it -> isEffect(it, trial))) {
+    IntPredicate isEffect = cell -> causes.apply(cell).leads(trial.record, row.id(cell));
+    if (hasWay && mayGoWithout && !matches.intStream().allMatch(isEffect)) {
       fetched.way = ways.toActor(trial, ruling);
     }
     return fetched;
-  }
-
-  private boolean isEffect(int cell, Trial trial) {
-    var causes = new ChainBuilder(key.graph(), trial.clock, new Flow(trial.check.rule, trial.bindings));
-    causes.addCauses(row.id(cell));
-    return causes.leads(trial.record, row.id(cell));
   }
 
   private static long neededCode(Trial trial, long record) {

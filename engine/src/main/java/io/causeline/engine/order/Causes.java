@@ -16,12 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks the causes relation backward. A record has one cause, or two where a result is read. */
 public final class Causes {
-  private record Nearest(long record, int limit) {}
-
   private final Graph graph;
   private final Reached walk = new Reached(-1);
   private final List<Reached.Visit> overruns = new ArrayList<>();
-  private final @Nullable Vertex from;
+  private final Vertex from;
   private final @Nullable Passage passage;
   private final ThreadStretches stretches;
   private final Persisted persisted;
@@ -39,7 +37,7 @@ public final class Causes {
 
   private Causes(
       Graph graph,
-      @Nullable Vertex from,
+      Vertex from,
       Vertex to,
       @Nullable Through through,
       OwnActors own,
@@ -48,10 +46,10 @@ public final class Causes {
     this.from = from;
     this.limit = limit;
     lastClock = to.clock;
-    passage = from == null || through == null ? null : new Passage(graph, from, to, through, own);
-    stretches = new ThreadStretches(graph, from == null ? to : from, to, through, own);
-    persisted = from == null ? Persisted.NONE : Persisted.of(graph, from);
-    earliest = from == null ? 0 : earliestEffect(graph, from);
+    passage = through == null ? null : new Passage(graph, from, to, through, own);
+    stretches = new ThreadStretches(graph, from, to, through, own);
+    persisted = Persisted.of(graph, from);
+    earliest = earliestEffect(graph, from);
     crossings =
         new SearchCrossings(
             graph,
@@ -92,16 +90,6 @@ public final class Causes {
         to,
         through,
         own -> new Causes(graph, a, to, through, own, graph.budget).decide(a));
-  }
-
-  /** Fetches a record's nearest causes, as far as they can be found, up to a strand's waits. */
-  public static void fetchNearest(Graph graph, Vertex record, int limit) {
-    Causes causes =
-        graph.resume(
-            new Nearest(record.id, limit),
-            () -> new Causes(graph, null, record, null, OwnActors.ON_TRUST, limit));
-    causes.expandAll();
-    causes.followOverruns();
   }
 
   /** A record and all that may cause it from a time on. Null unless every one is known. */
@@ -179,10 +167,9 @@ public final class Causes {
             record -> CrossingRecord.isWrite(record.type));
   }
 
-  /** A chain finds its writes by itself, since they can be of any age. */
   private void noteIfRead(Reached.Visit visit) {
     long id = visit.record.id;
-    if (from != null && CrossingRecord.isUnstampedRead(visit.record)) {
+    if (CrossingRecord.isUnstampedRead(visit.record)) {
       crossings.noteIfRead(visit);
       found = persisted.ofItsEvent().stream().anyMatch(read -> read.id == id) ? visit : found;
       whole &= persisted.possible().stream().noneMatch(read -> read.id == id);
@@ -206,9 +193,6 @@ public final class Causes {
       }
       Reached.Visit visit = walk.inOrder.get(expanded);
       Vertex record = visit.record;
-      if (from == null && record.onStrand && record.kind() == RecordKind.JOIN) {
-        continue;
-      }
       // A stream's step may have begun before the first event, and polled its element since.
       whole &=
           record.onStrand
@@ -229,9 +213,6 @@ public final class Causes {
   }
 
   private boolean hasEarlierStep(Vertex record) {
-    if (from == null) {
-      return false;
-    }
     Vertex parent = graph.find(ElementPaths.ownCauseOf(record), Walk.CAUSES, from.clock);
     return (parent == null || parent.clock < from.clock)
         && !ElementPaths.isForElement(graph, record);
@@ -244,7 +225,7 @@ public final class Causes {
     }
     boolean crosses =
         CrossingRecord.isRead(visit.record.type) && (asItsReceive || cause == visit.record.cause);
-    if (from != null && cause == from.id) {
+    if (cause == from.id) {
       if (stretches.stepBack(visit.stretch, from, crosses, () -> {}) == null) {
         return;
       }
@@ -254,12 +235,9 @@ public final class Causes {
       found = !hidden && (asItsReceive || from.type.causesWhatFollows()) ? visit : null;
       return;
     }
-    Vertex parent =
-        from == null
-            ? graph.findForChain(cause, lastClock)
-            : graph.find(cause, Walk.CAUSES, earliest);
+    Vertex parent = graph.find(cause, Walk.CAUSES, earliest);
     if (parent == null) {
-      whole &= from != null && !graph.isLost(cause, earliest);
+      whole &= !graph.isLost(cause, earliest);
     } else if (parent.clock >= earliest) {
       if (parent.hidesCausesFrom(visit.record)) {
         whole = false;
