@@ -78,12 +78,14 @@ class SlowFlowsTest {
   @ValueSource(booleans = {false, true})
   void soDoThoseOfABacklogOfManySeconds(boolean isOvertaken) throws RuleException {
     var busy = new Backlog(CONFIRMED);
+    IntStream.range(0, 1_000).forEach(at -> busy.dock.wakes());
     busy.scene.pass(ofSeconds(6));
     busy.work(1);
     Sent release = busy.dock.wakes().sends(new Release(7));
     Sent later = busy.dock.wakes().sends("later");
     for (int step = 0; step < 20; step++) {
       busy.scene.pass(ofMillis(100));
+      busy.dock.wakes();
       busy.truck.receives(isOvertaken && step == 10 ? later : busy.mailbox.remove());
     }
     busy.truck.receives(release).sends(new Confirm(7));
@@ -236,6 +238,25 @@ class SlowFlowsTest {
 
     assertThat(scene.counts("paid").held()).isEqualTo(1);
     assertThat(scene.engine.questions()).isZero();
+  }
+
+  @Test
+  void chainsThatBeginAlikeFetchTheirOldPartOnce() throws RuleException {
+    Scene scene = scene("rule late { never Dock sends Release }");
+    Sent word = scene.east.start("Clerk", 0).wakes().sends("go");
+    for (int hop = 1; hop <= 5; hop++) {
+      scene.pass(ofMillis(200));
+      word = scene.east.start("Clerk", hop).receives(word).sends("go");
+    }
+    scene.pass(ofSeconds(15));
+    scene.west.start("Dock", 1).receives(word).sends(new Release(1));
+    scene.pass(ofSeconds(2));
+    long ofFirst = scene.engine.questions();
+    scene.west.start("Dock", 2).receives(word).sends(new Release(2));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).hasSize(2).allMatch(it -> it.complete() && it.events().size() > 12);
+    assertThat(scene.engine.questions() - ofFirst).isLessThanOrEqualTo(ofFirst - 6);
   }
 
   @Test

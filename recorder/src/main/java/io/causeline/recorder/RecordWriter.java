@@ -1,6 +1,9 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.ring.Dates;
+import io.causeline.recorder.base.Locator;
+import io.causeline.recorder.base.Memory;
+import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.SendFinder;

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.protocol.OldRecords;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.RecordRuns;
 import io.causeline.wire.Slices;
@@ -39,6 +40,8 @@ public final class Directory {
   record Cover(LongArrayList slices, LongArrayList unknown, boolean whole) {}
 
   public final RecentWrites writes = new RecentWrites();
+
+  final OldRecords oldRecords = new OldRecords();
 
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
   private final RecordRuns runs = new RecordRuns();

@@ -27,10 +27,10 @@ final class RoundTrips {
     latest.merge(monitor, micros, Math::min);
   }
 
-  /** That of the second nearest monitor, or 0. The nearest is this one, with no network between. */
+  /** The median of the monitors', or 0. */
   long leastMicros() {
     Map<String, Long> all = new HashMap<>(earlier);
     latest.forEach((monitor, micros) -> all.merge(monitor, micros, Math::min));
-    return all.values().stream().sorted().skip(1).findFirst().orElse(0L);
+    return all.values().stream().sorted().skip(all.size() / 2).findFirst().orElse(0L);
   }
 }

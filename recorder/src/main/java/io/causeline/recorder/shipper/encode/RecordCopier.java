@@ -1,7 +1,8 @@
 package io.causeline.recorder.shipper.encode;
 
 import io.causeline.recorder.ring.Dates;
-import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.RoleReader;
+import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.fields.Definition;
 import io.causeline.recorder.fields.IdForm;
 import io.causeline.recorder.ring.Hold;
