@@ -122,8 +122,9 @@ class CostlyRuleTest {
   @Test
   void doesNotGiveWayOnIdleMonitorsWhoseAnswersAreSlow() {
     scene.delayMessages(ofMillis(700));
-    run(10, 0);
+    Duration oldest = run(10, 0);
 
+    assertThat(oldest).isLessThan(ofSeconds(10));
     assertThat(scene.gaps().stream().map(Gap::reason).distinct())
         .noneMatch(reason -> reason.contains("its share"));
   }

@@ -31,9 +31,6 @@ final class Pacing {
 
   private static final int FEW_LONG_SEARCHES = 4;
 
-  /** A search with its chain takes about so many rounds of questions. */
-  private static final int USUAL_ROUNDS = 10;
-
   private static final int SLOW_ANSWERS_MAX = 100;
   private static final double BUSY_SHARE = 0.5;
 
@@ -171,14 +168,15 @@ final class Pacing {
   }
 
   private boolean searchesAreSlow(List<Partition> all) {
-    long usual = Math.max(Timing.RETRY, USUAL_ROUNDS * questions.networkMicros());
+    // On a slow network keys wait long however little is asked.
+    boolean waitsTell = questions.networkMicros() < Timing.RETRY / 2;
     return questions.slowAnswers() > 0
         || all.stream()
             .map(each -> each.pass)
             .anyMatch(
                 pass ->
                     !pass.canTake()
-                        || pass.keysWaitingBefore(pass.moment.frontier() - usual) > 0);
+                        || (waitsTell && pass.keysWaitingBefore(pass.moment.frontier() - Timing.RETRY) > 0));
   }
 
   /** Late passes ask the same monitors as the present does, so they pause while any is behind. */
