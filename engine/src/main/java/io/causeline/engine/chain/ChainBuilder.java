@@ -94,7 +94,7 @@ public final class ChainBuilder {
     this.flow = flow;
     this.graph = graph;
     this.clock = clock;
-    described = graph.resume(Descriptions.class, () -> new Descriptions(graph));
+    described = graph.keep(Descriptions.class, () -> new Descriptions(graph));
   }
 
   /**
@@ -103,7 +103,7 @@ public final class ChainBuilder {
    */
   public static ChainBuilder fetch(Graph graph, long event, long clock, Supplier<Flow> flow) {
     Fetching fetching =
-        graph.resume(
+        graph.keep(
             new CausesOf(event, clock),
             () -> new Fetching(new ChainBuilder(graph, clock, flow.get()), causesFrom(event)));
     Runnable causes = () -> fetching.chain.addAll(event, fetching.open, EVENTS_MAX);

@@ -40,6 +40,9 @@ final class FetchedRoom {
     }
     // Chains take about as much again as the records that they are made from.
     bytesMax = share.roomWith(bytes + Math.min(bytes, bytesMax)) / 3;
+    if (bytes + graphs.stream().mapToLong(Graph::keptBytes).sum() > bytesMax) {
+      graphs.forEach(Graph::dropKept);
+    }
     if (bytes <= bytesMax) {
       graphs.forEach(graph -> graph.isCrowdedOut = false);
       return 2 * bytesMax - bytes;
