@@ -25,7 +25,6 @@ The next change is the recorder's, so it needed a new recording, which had 931 v
 
 | Change | Questions | Rounds | Of the archives, if memory is searched for 40 s |
 |---|---|---|---|
-| Before, on this recording | @BEFORE@ | | |
 | All of the above, with news beside a dated cause | 60,068 | 20,666 | |
 | Chains go on where they had to wait, and all keys share old records | 51,792 | 13,333 | 732 |
 

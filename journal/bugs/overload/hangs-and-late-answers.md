@@ -5,7 +5,7 @@
 | Id | What | Outcome |
 |---|---|---|
 | fleet-growth | A suspected leak under churn | Not seen. The script ran whole, on crowded cores: the heaps grew by at most 1.4% in the last ten minutes, and the ledger's other keys by 1 kB. No violation was late, false or missed |
-| noted-58 | Rules give way beside idle cores | Open, and now shown on one machine with messages that take 700 ms. `Pacing` takes slow answers for busy monitors. A fix would ask the heartbeats whether any is busy. It was not built, since their load leaves out the archive's thread |
+| noted-58 | Rules give way beside idle cores | Fixed for a slow network, as with messages that take 700 ms. `Pacing` took slow answers for busy monitors. An answer is now slow only beyond twice the quickest of the last minute, and where even that takes 0.5 s, a long wait blames no rule. Searches that need over five such rounds still end under a gap, which now says that they took too long. Heartbeats were not used, since their load leaves out the archive's thread |
 | noted-56 | Two deaths in a burst make the rest skip | Open. With small checkpoints the simulation did not skip, at 50, 65 or 80% load (`OverloadTest`). With 150 MB of state a checkpoint is put off for 13 s, which is more than a takeover may replay. Its test shows only that |
 | feared-fall (rest) | Large searches near a loss | Open, with no test. One truck with 100 and with 1,000 releases after a loss showed no steep growth, so that test was dropped |
 | turn-2 | A starved monitor is slow to return | Open. The script failed once, at a load of over three threads for each core. One monitor logged its first line some 25 s after its start, and the two took 38 and 33 s more to rejoin the ledger. Both did, so this run had no hang. Why rejoining takes so long was not traced |

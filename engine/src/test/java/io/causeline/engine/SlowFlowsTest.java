@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.recorder.BuiltIn;
 import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMillis;
@@ -13,6 +12,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.rules.RuleException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -209,7 +209,8 @@ class SlowFlowsTest {
     Sent ack = scene.east.start("Bank", 1).wakes().sends(new Ack(7));
     Entity clerk = scene.west.start("Clerk", 1);
     Entity store = scene.east.start("Store", 1);
-    Sent setUp = (way.equals("the callback") ? clerk.receives(ack) : clerk.wakes()).sends(BuiltIn.TASK);
+    Sent setUp =
+        (way.equals("the callback") ? clerk.receives(ack) : clerk.wakes()).sends(BuiltIn.TASK);
     Sent result = (way.equals("the result") ? store.receives(ack) : store.wakes()).sends("stored");
     Sent go = scene.west.task(setUp).joins(result).sends("go");
     scene.west.start("Dock", 1).receives(go).sends(new Release(7));

@@ -1,6 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.ring.Dates;
 import io.causeline.recorder.base.Locator;
 import io.causeline.recorder.base.Memory;
 import io.causeline.recorder.base.Sites;
@@ -11,6 +10,7 @@ import io.causeline.recorder.fields.Sightings;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.jit.Stable;
+import io.causeline.recorder.ring.Dates;
 import io.causeline.recorder.ring.FoundNames;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Losses;

@@ -4,32 +4,21 @@ import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.order.ReadSource;
-import io.causeline.engine.order.StepNumber;
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
-import io.causeline.report.NodeState;
 import io.causeline.report.Remark;
-import io.causeline.report.Times;
-import io.causeline.report.Trace;
-import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
-import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.TraceFields;
-import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -576,9 +565,7 @@ public final class ChainBuilder {
     Vertex message = find(receive.id);
     require(sender != null && message != null, Cuts.EVENT);
     lacksEvents |= sender == null || message == null;
-    return sender == null || message == null
-        ? null
-        : place(sender, receive.causeIndex, message);
+    return sender == null || message == null ? null : place(sender, receive.causeIndex, message);
   }
 
   private Event place(Vertex record, int index, Vertex message) {

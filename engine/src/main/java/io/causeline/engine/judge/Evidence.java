@@ -1,8 +1,5 @@
 package io.causeline.engine.judge;
 
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import io.causeline.engine.order.NotYet;
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Cuts;
 import io.causeline.engine.chain.DeadLetters;
@@ -15,6 +12,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.NotYet;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
@@ -39,7 +37,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

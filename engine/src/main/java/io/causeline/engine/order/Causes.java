@@ -36,12 +36,7 @@ public final class Causes {
   private Reached.@Nullable Visit found;
 
   private Causes(
-      Graph graph,
-      Vertex from,
-      Vertex to,
-      @Nullable Through through,
-      OwnActors own,
-      int limit) {
+      Graph graph, Vertex from, Vertex to, @Nullable Through through, OwnActors own, int limit) {
     this.graph = graph;
     this.from = from;
     this.limit = limit;

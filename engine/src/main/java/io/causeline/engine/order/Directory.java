@@ -1,7 +1,7 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.protocol.OldRecords;
 import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.OldRecords;
 import io.causeline.engine.protocol.RecordRuns;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;

@@ -176,7 +176,8 @@ final class Pacing {
             .anyMatch(
                 pass ->
                     !pass.canTake()
-                        || (waitsTell && pass.keysWaitingBefore(pass.moment.frontier() - Timing.RETRY) > 0));
+                        || (waitsTell
+                            && pass.keysWaitingBefore(pass.moment.frontier() - Timing.RETRY) > 0));
   }
 
   /** Late passes ask the same monitors as the present does, so they pause while any is behind. */

@@ -41,7 +41,9 @@ final class CauseWalk {
   /** The parent's position, if the walk has ended at it in this slice. */
   int parentAt;
 
-  /** Whether {@link #parent} is merely the first cause in an earlier slice, which is worth asking. */
+  /**
+   * Whether {@link #parent} is merely the first cause in an earlier slice, which is worth asking.
+   */
   boolean unfinished;
 
   /** Of an unfinished walk: the last actor on the way, or 0 if that was a continuation. */

@@ -1,12 +1,12 @@
 package io.causeline.engine.slice.link;
 
-import io.causeline.wire.Slices;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,10 +1,10 @@
 package io.causeline.recorder.shipper.encode;
 
-import io.causeline.recorder.ring.Dates;
 import io.causeline.recorder.RoleReader;
 import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.fields.Definition;
 import io.causeline.recorder.fields.IdForm;
+import io.causeline.recorder.ring.Dates;
 import io.causeline.recorder.ring.Hold;
 import io.causeline.recorder.ring.Losses;
 import io.causeline.recorder.ring.Payload;
