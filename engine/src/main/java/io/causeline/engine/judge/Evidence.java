@@ -37,7 +37,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -335,10 +334,9 @@ final class Evidence {
     parts.add(() -> fetched.paths = forbiddenPaths(trial, ruling));
     parts.add(() -> fetched.sequence = ways.ofSequence(trial));
     Supplier<Flow> ofValues = () -> new Flow(trial.check.rule, trial.bindings);
-    IntFunction<ChainBuilder> causes =
-        cell -> ChainBuilder.fetch(graph, row.id(cell), trial.clock, ofValues);
-    parts.add(() -> causes.apply(trial.cell));
-    matches.forEach((int cell) -> parts.add(() -> causes.apply(cell)));
+    IntStream.concat(IntStream.of(trial.cell), matches.intStream())
+        .mapToLong(row::id)
+        .forEach(id -> parts.add(() -> ChainBuilder.fetch(graph, id, trial.clock, ofValues)));
     boolean hasWay = trial.check.relation.forward() && !trial.check.clause.negated();
     // A stored report has its way, which a further match needs only to show how it follows.
     boolean mayGoWithout = grows && !trial.check.hasSteps;
@@ -346,7 +344,10 @@ final class Evidence {
       parts.add(() -> fetched.way = ways.toActor(trial, ruling));
     }
     NotYet.afterAll(parts, Runnable::run);
-    IntPredicate isEffect = cell -> causes.apply(cell).leads(trial.record, row.id(cell));
+    IntPredicate isEffect =
+        cell ->
+            ChainBuilder.fetch(graph, row.id(cell), trial.clock, ofValues)
+                .leads(trial.record, row.id(cell));
     if (hasWay && mayGoWithout && !matches.intStream().allMatch(isEffect)) {
       fetched.way = ways.toActor(trial, ruling);
     }
