@@ -16,7 +16,7 @@
   </dependencies>
   <build>
     <resources>
-      <resource><directory>../web/src</directory><targetPath>web</targetPath><excludes><exclude>*.d.ts</exclude></excludes></resource>
+      <resource><directory>../web/src</directory><targetPath>web</targetPath><excludes><exclude>**/*.d.ts</exclude></excludes></resource>
     </resources>
   </build>
 </project>

@@ -15,13 +15,21 @@ export function logIn() {
   }
 }
 
-/** @param {string} path @param {Record<string, string>} query @returns {Promise<string>} */
-export async function getText(path, query = {}) {
+/**
+ * A read that has a body is a POST.
+ * @param {string} path @param {Record<string, string>} query @param {object} [body]
+ * @returns {Promise<string>}
+ */
+export async function getText(path, query = {}, body = undefined) {
   const token = localStorage.getItem(TOKEN);
   // The gateway needs the time to find a live monitor itself.
   const patience = path === "status" && !token && !person ? STATUS_TIMEOUT_MS : TIMEOUT_MS;
   const response = await fetch(`api/v1/${path}?${new URLSearchParams(query)}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    ...(body && { method: "POST", body: JSON.stringify(body) }),
+    headers: {
+      ...(body && { "Content-Type": "application/json" }),
+      ...(token && { Authorization: `Bearer ${token}` }),
+    },
     signal: AbortSignal.timeout(patience),
   }).catch(() => {
     throw new Error("This monitor does not answer, so what you see may be out of date.");
@@ -35,10 +43,11 @@ export async function getText(path, query = {}) {
 
 /**
  * @template T
- * @param {string} path @param {Record<string, string>} query @returns {Promise<T>}
+ * @param {string} path @param {Record<string, string>} query @param {object} [body]
+ * @returns {Promise<T>}
  */
-export async function get(path, query = {}) {
-  return JSON.parse(await getText(path, query), keepDigits);
+export async function get(path, query = {}, body = undefined) {
+  return JSON.parse(await getText(path, query, body), keepDigits);
 }
 
 /** For a request's `catch`: gives nothing for a 404. @param {Error} failure @returns {undefined} */

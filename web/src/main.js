@@ -2,6 +2,9 @@ import { addressToCarry, inputs, unpackAddress } from "./address.js";
 import { get, learnMonitors, logIn, moveOn, STATUS_TIMEOUT_MS } from "./api.js";
 import { badge, note, patch, show } from "./dom.js";
 import { duration, idleness, millis, plural, safe } from "./format.js";
+import { mapView } from "./traffic/map.js";
+import { suggestView } from "./traffic/suggest.js";
+import { tryView } from "./traffic/try.js";
 import { catalogView } from "./views/catalog.js";
 import { changesView } from "./views/changes.js";
 import { clusterView } from "./views/cluster.js";
@@ -58,6 +61,9 @@ function route() {
   }
   if (screen === "changes") {
     return [screen, changesView(query)];
+  }
+  if (screen === "traffic") {
+    return [screen, id === "try" ? tryView() : (id === "suggest" ? suggestView : mapView)(query)];
   }
   if (screen === "catalog") {
     return [screen, catalogView()];

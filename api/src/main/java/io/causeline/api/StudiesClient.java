@@ -1,5 +1,8 @@
 package io.causeline.api;
 
+import io.causeline.report.study.Mapped;
+import io.causeline.report.study.Suggested;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.report.Json;
 import io.causeline.report.study.Period;
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** A client's calls for studies. Each waits for its result, and passes on how far that has come. */
 public final class StudiesClient {
   public static final String TRY = "/api/v1/rules/try";
+  public static final String SUGGEST = "/api/v1/rules/suggest";
+  public static final String MAP = "/api/v1/map";
 
   private final ApiClient client;
   private final Consumer<Progress> onProgress;
@@ -24,6 +29,15 @@ public final class StudiesClient {
   public Tried tryRules(Study.OfRules file) {
     var body = new Requests.ApplyRules(file.name(), file.text());
     return await(TRY + "?", body, file.period(), Tried.class);
+  }
+
+  public Mapped map(Study.OfMessages study) {
+    return await(MAP + "?" + Query.parameter("message", study.start()), null, study.period(), Mapped.class);
+  }
+
+  public Suggested suggest(Study.OfFlows study) {
+    String path = SUGGEST + "?limit=" + study.limit() + Query.parameter("key", study.key());
+    return await(path, null, study.period(), Suggested.class);
   }
 
   /** Another monitor may have to begin again, so later requests give the first one's times. */

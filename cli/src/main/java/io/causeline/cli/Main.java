@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import io.causeline.cli.rules.MapCommand;
+
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.MonitorCommand;
 import io.causeline.cli.cluster.WarmUpCommand;
@@ -71,6 +73,7 @@ import picocli.CommandLine.ScopeType;
       AgentFlagCommand.class,
       AgentCheckCommand.class,
       CatalogCommand.class,
+      MapCommand.class,
       RulesCommand.class,
       WebhooksCommand.class,
       LinksCommand.class,

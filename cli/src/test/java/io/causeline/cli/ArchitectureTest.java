@@ -67,7 +67,9 @@ class ArchitectureTest {
     "judge, host plan protocol loss state order chain gap",
     "owner, host plan protocol loss state order gap judge",
     "story, host plan protocol slice loss order chain",
-    "past, host protocol pieces story"
+    "past, host plan protocol pieces slice story",
+    "map, plan protocol slice past",
+    "suggest, host plan protocol pieces slice story past trial"
   })
   void eachPartOfTheEngineUsesOnlyTheStagesBeforeIt(String part, String allowed) {
     noClasses()

@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import io.causeline.rules.RuleCompiler;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -177,6 +179,17 @@ class TraceIT {
     Packaged.Result bad = causeline("rules", "try", draft, "--since=soon");
     assertThat(bad.exit()).isEqualTo(Exit.BAD_INPUT);
     assertThat(bad.err()).contains("since: a time is a number and its unit");
+  }
+
+  @Test
+  @Order(1)
+  void theMapCountsEveryBookingAndWhatIsSuggestedCompiles() throws Exception {
+    assertThat(causeline("map", "--from=Book").succeeded())
+        .containsPattern("Gateway +Book +Shipment +(\\d+) [\\s\\S]*\\b\\1 flows of Book")
+        .doesNotContain("Ping");
+    String suggested = causeline("rules", "suggest", "--key=shipment", "--limit=6").succeeded();
+    assertThat(RuleCompiler.compile("suggested", suggested).rules()).hasSize(6);
+    assertThat(causeline("rules", "suggest", "--key=truck").exit()).isEqualTo(Exit.BAD_INPUT);
   }
 
   private static void assertTrialFindsTheReports() {

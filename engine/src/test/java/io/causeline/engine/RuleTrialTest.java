@@ -1,5 +1,8 @@
 package io.causeline.engine;
 
+import java.util.stream.LongStream;
+import io.causeline.report.Report;
+
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +92,22 @@ class RuleTrialTest {
 
     assertOneHeldAndOneViolated(tried);
     assertThat(tried.groups()).extracting(Tried.Group::example).isEqualTo(scene.reports());
+  }
+
+  @Test
+  void aFloodIsCountedWholeThoughFewGetAChain() throws RuleException {
+    begin(BY_SENDS);
+    LongStream.range(0, 400).forEach(shipment -> dock.wakes().sends(new Release(shipment)));
+    pay(400);
+    release(400);
+
+    Tried.OfRule tried = studies.tryRule(BY_SENDS, "1h");
+
+    assertThat(tried.counts()).isEqualTo(new RuleCounts(401, 1, 400, 0, List.of(), List.of()));
+    assertThat(tried.groups()).extracting(Tried.Group::count).containsExactly(300L);
+    assertThat(tried.violations())
+        .extracting(Tried.Violation::id)
+        .hasSameElementsAs(scene.reports().stream().map(Report::id).toList());
   }
 
   @Test

@@ -198,8 +198,7 @@ public final class Explanation {
 
   /** A pattern as a rule writes it. An empty kind stands for any actor. */
   public static String pattern(EventKind event, String kind, String message) {
-    String actor =
-        kind.isEmpty() ? "any" : kind.matches("[\\p{L}_$][\\p{L}\\d_$]*") ? kind : '"' + kind + '"';
+    String actor = actor(kind);
     return switch (event) {
       case DEAD_LETTER -> "dead letter " + message;
       case UNHANDLED -> actor + " leaves " + message + " unhandled";
@@ -207,7 +206,12 @@ public final class Explanation {
     };
   }
 
-  /** The same for the events that a pattern names, whatever their values. */
+  /** A kind as a rule writes it. An empty one is any. */
+  public static String actor(String kind) {
+    return kind.isEmpty() ? "any" : kind.matches("[\\p{L}_$][\\p{L}\\d_$]*") ? kind : '"' + kind + '"';
+  }
+
+  /** As {@link #pattern(EventKind, String, String)}, for the events that a pattern names. */
   public static String pattern(Pattern pattern) {
     return pattern(
         pattern.kind(),

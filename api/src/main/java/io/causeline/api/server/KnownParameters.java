@@ -47,7 +47,9 @@ final class KnownParameters {
               "key", "field", "actor", "since", "from", "to", "why", "after", "limit", "page",
               "job", "outline");
       case "phases" -> List.of("from");
-      case "rules/try" -> List.of("since", "from", "to", "for", "job");
+      case "map" -> List.of("message", "since", "from", "to", "for", "job", "outline");
+      case "rules/suggest" -> List.of("key", "limit", "since", "from", "to", "for", "job", "outline");
+      case "rules/try" -> List.of("since", "from", "to", "for", "job", "outline");
       case "audit" -> List.of("set", "before", "limit");
       case "sets" -> List.of("cleared");
       case "sets/{set}" -> List.of("version", "restartOthers");

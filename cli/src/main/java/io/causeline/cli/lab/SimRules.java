@@ -23,7 +23,9 @@ final class SimRules {
     }
     Set<Meaning> present = meanings(installed);
     Set<Meaning> needed = meanings(wanted);
-    if (present.containsAll(needed)) {
+    if (needed.isEmpty() && installed.isEmpty()) {
+      return wanted;
+    } else if (present.containsAll(needed)) {
       return installed;
     }
     if (needed.containsAll(present)) {

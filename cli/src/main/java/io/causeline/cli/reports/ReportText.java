@@ -43,7 +43,7 @@ public final class ReportText {
     return of("VIOLATION", report);
   }
 
-  static String of(String label, Report report) {
+  public static String of(String label, Report report) {
     return of(label, report, false);
   }
 

@@ -12,7 +12,18 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Says which time a study of recorded traffic reads. */
-final class PeriodOptions {
+class PeriodOptions {
+  /** For a command whose {@code --from} names no message. */
+  static final class WithFrom extends PeriodOptions {
+    @Option(names = "--from", paramLabel = "TIME", description = "Read from this RFC 3339 time.")
+    @Nullable Instant from;
+
+    @Override
+    @Nullable Instant from() {
+      return from;
+    }
+  }
+
   private static final long PROGRESS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   @Option(
@@ -21,10 +32,9 @@ final class PeriodOptions {
       description = "How far back to read, such as 2h. Default: " + Period.SINCE_USUAL + ".")
   @Nullable String since;
 
-  @Option(names = "--from", paramLabel = "TIME", description = "Read from this RFC 3339 time.")
-  @Nullable Instant from;
+  
 
-  @Option(names = "--to", paramLabel = "TIME", description = "Read up to this one. Default: now.")
+  @Option(names = "--to", paramLabel = "TIME", description = "Read up to this RFC 3339 time. Default: now.")
   @Nullable Instant to;
 
   @Option(
@@ -35,9 +45,13 @@ final class PeriodOptions {
 
   private long toldAt = System.nanoTime();
 
+  @Nullable Instant from() {
+    return null;
+  }
+
   Period period() {
     try {
-      return new Period(since, from, to, lasting);
+      return new Period(since, from(), to, lasting);
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       RulesCheckCommand.class,
       RulesTestCommand.class,
       RulesTryCommand.class,
+      RulesSuggestCommand.class,
       RulesApplyCommand.class,
       RulesShowCommand.class,
       RulesListCommand.class,

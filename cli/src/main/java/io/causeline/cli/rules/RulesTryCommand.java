@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
     description = "Judge a rule file on recorded or live traffic. Nothing is stored or sent.")
 final class RulesTryCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
-  @Mixin PeriodOptions time;
+  @Mixin PeriodOptions.WithFrom time;
 
   @Option(
       names = "--chains",

@@ -19,6 +19,9 @@ final class TriedText {
   static String of(Tried tried, int chains) {
     List<String> lines = new ArrayList<>();
     for (Tried.OfRule rule : tried.rules()) {
+      if (chains > 0 && rule.groups().isEmpty() && rule.suspect() != null) {
+        lines.add(ReportText.of("SUSPECT", rule.suspect()) + "\n");
+      }
       rule.groups().stream()
           .limit(chains)
           .flatMap(group -> Stream.ofNullable(group.example()))
@@ -28,7 +31,7 @@ final class TriedText {
     int width = tried.rules().stream().mapToInt(it -> it.rule().length()).max().orElse(0);
     for (Tried.OfRule rule : tried.rules()) {
       String indent = " ".repeat(width + 2);
-      lines.add(Text.safe((rule.rule() + indent).substring(0, width + 2) + verdicts(rule)));
+      lines.add(Text.safe((rule.rule() + indent).substring(0, width + 2) + rule.inWords()));
       details(rule, tried, ofAll).forEach(line -> lines.add(indent + Text.safe(line)));
     }
     ofAll.forEach(gap -> lines.add(Text.safe("For all rules, a " + inWords(gap))));
@@ -42,35 +45,6 @@ final class TriedText {
                     ? "The monitors keep no record."
                     : "Records reach back to " + seconds(tried.recordsFrom()) + "."));
     return String.join("\n", lines);
-  }
-
-  /** It never says "0 violated", since that would read as "held" of what is unchecked or unseen. */
-  private static String verdicts(Tried.OfRule rule) {
-    if (rule.cannotBeJudged() != null) {
-      return "cannot be judged: " + rule.cannotBeJudged();
-    }
-    RuleCounts counts = rule.counts();
-    String suspected =
-        rule.suspected() == null || rule.suspected() == 0
-            ? ""
-            : " (" + Text.count(rule.suspected(), "suspect") + ")";
-    List<String> parts = new ArrayList<>();
-    add(parts, counts.held(), "held");
-    add(parts, counts.violated(), "violated in " + Text.count(rule.groups().size(), "group"));
-    add(parts, counts.unchecked(), "unchecked" + suspected);
-    add(parts, counts.open(), "still open");
-    boolean seesAll = rule.gaps().stream().noneMatch(Tried.Unseen::hidesTriggers);
-    String triggers =
-        counts.triggers() == 0 ? "no trigger" : Text.count(counts.triggers(), "trigger");
-    return triggers
-        + (seesAll ? "" : " in what could be seen")
-        + (parts.isEmpty() ? "" : ": " + String.join(", ", parts));
-  }
-
-  private static void add(List<String> parts, long count, String verdict) {
-    if (count > 0) {
-      parts.add(count + " " + verdict);
-    }
   }
 
   private static List<Tried.Unseen> gapsOfAll(Tried tried) {
@@ -101,6 +75,9 @@ final class TriedText {
                   group.clause(),
                   seconds(group.first()),
                   group.example() == null ? "" : ", such as: " + group.example().summary()));
+    }
+    if (rule.groups().stream().mapToLong(Tried.Group::count).sum() < rule.counts().violated() && rule.violations().stream().anyMatch(it -> it.group() == null)) {
+      lines.add("the later violations were counted, and not grouped");
     }
     rule.gaps().stream()
         .filter(gap -> !ofAll.contains(gap))

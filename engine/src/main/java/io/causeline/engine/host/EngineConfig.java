@@ -1,5 +1,7 @@
 package io.causeline.engine.host;
 
+import java.util.function.BiPredicate;
+
 import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
@@ -39,8 +41,8 @@ public final class EngineConfig {
 
   public Naming naming = Naming.AS_RECORDED;
 
-  /** Earlier slices are read only for the events that triggers look back to. */
-  public long triggersFromSlice;
+  /** Null for all. Other slices are read only for the events that these ones' triggers need. */
+  public @Nullable LongPredicate slicesWithTriggers;
 
   /** For an {@code Engine} that reads kept records again. Otherwise it gives null. */
   public LongFunction<@Nullable PastSlice> pastSlices = slice -> null;
@@ -62,6 +64,14 @@ public final class EngineConfig {
 
   /** With so many of a clause's events in one key, triggers are no longer held against each. */
   public int busyKeyEvents = 64;
+
+  /**
+   * Whether a violation or a suspect, given by its rule and id, is worth its chain, which costs far
+   * more than its verdict. If not, a report has no events, and a suspect is not shown.
+   */
+  public BiPredicate<String, String> reportGetsChain = (rule, id) -> true;
+
+  public BiPredicate<String, String> suspectGetsChain = (rule, id) -> true;
 
   /** Whether usual triggers take the short path. Tests turn it off, and demand equal findings. */
   public boolean judgesQuickly = true;

@@ -1,5 +1,7 @@
 package io.causeline.engine.judge;
 
+import java.util.function.BiPredicate;
+
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -33,6 +35,8 @@ public final class ClauseAllowances {
   private static final long FLOOD_ASSUMED_MICROS = Timing.PROMISE / 2;
 
   private final int chainEventsPerSecond;
+  final BiPredicate<String, String> reportGetsChain;
+  final BiPredicate<String, String> suspectGetsChain;
   private final LongSupplier stopwatch;
 
   /** As {@link EngineConfig#busyKeyEvents}. */
@@ -171,6 +175,8 @@ public final class ClauseAllowances {
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;
+    reportGetsChain = config.reportGetsChain;
+    suspectGetsChain = config.suspectGetsChain;
   }
 
   private Budget assuredBudget() {

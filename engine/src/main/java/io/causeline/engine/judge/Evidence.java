@@ -104,6 +104,27 @@ final class Evidence {
     return Ids.of(parts.toArray());
   }
 
+  /** For a trial of rules, which counts far more violations than it shows. */
+  static Report withoutChain(String id, Trial trial, long settledAt) {
+    Check check = trial.check;
+    return new Report(
+        id,
+        check.rule.name(),
+        check.clause.number(),
+        check.clause.text(),
+        "",
+        named(trial, IntStream.range(0, check.rule.whenVariableCount()).boxed().toList()),
+        ChainBuilder.idOf(trial.record, 0),
+        List.of(),
+        null,
+        false,
+        null,
+        Times.instant(settledAt),
+        null,
+        List.of(),
+        List.of());
+  }
+
   /** The values of some variables, by name. A variable with no value is left out. */
   static Map<String, Object> named(Trial trial, List<Integer> variables) {
     Map<String, Object> values = new LinkedHashMap<>();

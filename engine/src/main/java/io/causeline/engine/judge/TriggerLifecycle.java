@@ -506,6 +506,15 @@ final class TriggerLifecycle {
       }
       return false;
     }
+    if (!limits.reportGetsChain.test(check.rule.name(), id)) {
+      settledAt = settledAt(trial, partner);
+      if (said == Notes.ABSENT) {
+        row.notes.put(trial.record, code, 0);
+        key.scope.output.reports.add(Evidence.withoutChain(id, trial, settledAt));
+      }
+      markBroken(trial, false);
+      return true;
+    }
     // A report gains only the matches that come after its verdict.
     IntPredicate isLate = cell -> !pair && row.clock(cell) > ruling.settledAt;
     long digest = matches.intStream().filter(isLate).mapToLong(row::id).map(Keys::code).sum();
@@ -643,6 +652,7 @@ final class TriggerLifecycle {
     long code = trial.code(Trial.NoteKind.SUSPECT_SHOWN, Keys.code(id));
     if (row.notes.get(code) != Notes.ABSENT
         || row.notes.get(Keys.code(id)) != Notes.ABSENT
+        || !limits.suspectGetsChain.test(trial.check.rule.name(), id)
         || !admits(chains, trial, code)) {
       return null;
     }

@@ -1,5 +1,13 @@
 package io.causeline.engine.past;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.Iterator;
+import io.causeline.report.NodeState;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.causeline.engine.host.Situation;
+
 import io.causeline.engine.protocol.CopiesGiven;
 import io.causeline.engine.protocol.CopiesWanted;
 import io.causeline.engine.protocol.Holdings;
@@ -32,8 +40,44 @@ public final class PastRecords {
     return slice == Long.MAX_VALUE ? slice : Slices.firstMicro(slice);
   }
 
+  public static long firstJoin(Situation situation) {
+    return situation.roster().stream().mapToLong(NodeState::joinedAt).min().orElse(situation.now());
+  }
+
+  /** No record that is kept is earlier. Live traffic may come to a cluster that has had none. */
+  public long earliest(long keptFrom) {
+    Situation situation = keepers.situation();
+    return Math.min(Math.max(keptFrom, firstJoin(situation)), situation.now());
+  }
+
+  /** These slices in order. Each stretch is fetched while the one before is in use. */
+  public Iterable<Stretch> inTurn(long first, long last, Executor fetching) {
+    return () ->
+        new Iterator<>() {
+          @Nullable CompletableFuture<Stretch> ahead = fetch(first);
+
+          private @Nullable CompletableFuture<Stretch> fetch(long slice) {
+            return slice > last
+                ? null
+                : CompletableFuture.supplyAsync(() -> stretchFrom(slice, last), fetching);
+          }
+
+          @Override
+          public boolean hasNext() {
+            return ahead != null;
+          }
+
+          @Override
+          public Stretch next() {
+            Stretch stretch = Objects.requireNonNull(ahead).join();
+            ahead = fetch(stretch.last() + 1);
+            return stretch;
+          }
+        };
+  }
+
   /** The next few megabytes of these slices. It waits for a first one that is yet to come. */
-  public Stretch next(long first, long last) {
+  private Stretch stretchFrom(long first, long last) {
     long whole = keepers.situation().lastWholeSlice();
     for (; whole < first; whole = keepers.situation().lastWholeSlice()) {
       keepers.pause();

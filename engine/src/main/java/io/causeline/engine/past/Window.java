@@ -50,6 +50,10 @@ public record Window(long from, long to) {
     }
   }
 
+  public Window notBefore(long time) {
+    return new Window(Math.min(to, Math.max(from, time)), to);
+  }
+
   public long micros() {
     return to - from;
   }

@@ -61,7 +61,7 @@ public final class Plan {
     this(true);
   }
 
-  /** With no triggers, records only give the events that later triggers look back to. */
+  /** With no triggers, records only give the events that other records' triggers need. */
   public Plan(boolean hasTriggers) {
     this.hasTriggers = hasTriggers;
   }

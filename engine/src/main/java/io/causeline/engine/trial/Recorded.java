@@ -78,6 +78,11 @@ public final class Recorded {
     return declarations.now();
   }
 
+  /** Since when a {@code show} has recorded a field; empty if none does now. */
+  public Optional<Long> shownSince(String path) {
+    return declarations.since(it -> it.shown().contains(path)).map(Since::time);
+  }
+
   public List<Sighting> catalog() {
     return installed.catalog();
   }

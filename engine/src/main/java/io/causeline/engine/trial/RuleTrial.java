@@ -1,5 +1,7 @@
 package io.causeline.engine.trial;
 
+import java.util.stream.Stream;
+
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
@@ -35,13 +37,18 @@ import java.util.stream.IntStream;
 
 /** Judges one file's rules on the records of one window. One thread uses it, and waits. */
 public final class RuleTrial {
-  /** Triggers may look back this far before a short window, and before a long one its length. */
-  private static final long LEAD_IN_LEAST = 60_000_000;
+  /** Triggers may look this far beyond a short window, and beyond a long one its length. */
+  private static final long MARGIN_LEAST = 60_000_000;
 
   /** Checking trails the records by the clocks' error, and by the wait for steps. */
-  private static final long RUN_OUT = Timing.RETRY;
+  private static final long SLACK = 2 * Timing.RETRY;
 
   private static final int SLICES_A_TURN = 10;
+
+  /** So many of a rule's violations are grouped by their chains. The rest are only counted. */
+  private static final int CHAINS_USUAL = 300;
+
+  private static final int SUSPECTS_MOST = 20;
 
   private final RuleSet file;
   private final Recorded recorded;
@@ -50,6 +57,7 @@ public final class RuleTrial {
   private final PastRecords records;
   private final TrialFindings findings;
   private final List<String> notes = new ArrayList<>();
+  private int chains = CHAINS_USUAL;
 
   public RuleTrial(RuleSet file, Recorded recorded, Keepers keepers, TrialRoom room) {
     this.file = file;
@@ -60,17 +68,26 @@ public final class RuleTrial {
     findings = new TrialFindings(room.groupOf(), room.findingsBytes());
   }
 
+  /** For a caller that needs counts and an example, and no groups. */
+  public RuleTrial withFewChains() {
+    chains = 3;
+    return this;
+  }
+
   /** The earliest time whose records a trial of this window may read. */
   public static long readsFrom(Window window) {
-    return Math.max(0, window.from() - 2 * Math.max(LEAD_IN_LEAST, window.micros()));
+    return Math.max(0, window.from() - 2 * Math.max(MARGIN_LEAST, window.micros()));
   }
 
   public Tried run(Window asked) {
+    return run(asked, Math.max(MARGIN_LEAST, asked.micros()));
+  }
+
+  /** Triggers look beyond either end of the window for {@code marginMost} at most. */
+  public Tried run(Window asked, long marginMost) {
     long keptFrom = records.keptFrom();
-    // Live traffic may come to a cluster that has had none.
-    Situation situation = keepers.situation();
-    long earliest = Math.min(Math.max(keptFrom, firstJoin(situation)), situation.now());
-    var window = new Window(Math.min(asked.to(), Math.max(asked.from(), earliest)), asked.to());
+    long earliest = records.earliest(keptFrom);
+    Window window = asked.notBefore(earliest);
     Map<String, Tried.OfRule> results = new LinkedHashMap<>();
     List<Fit> fits = new ArrayList<>();
     for (Rule rule : file.rules()) {
@@ -91,8 +108,8 @@ public final class RuleTrial {
     long to = window.to();
     if (!fits.isEmpty()) {
       var names = new TriedNames(recorded, fits);
-      Engine engine = judge(fits, names, window, earliest);
-      to = Math.max(window.from(), findings.checkedThrough());
+      Engine engine = judge(fits, names, window, around(window, fits, marginMost).notBefore(earliest));
+      to = Math.min(to, Math.max(window.from(), findings.checkedThrough()));
       messages = engine.messages();
       for (Fit fit : fits) {
         var judged = new Window(Math.max(window.from(), fit.since().time()), to);
@@ -108,7 +125,8 @@ public final class RuleTrial {
         notes);
   }
 
-  private Engine judge(List<Fit> fits, TriedNames names, Window window, long earliest) {
+  private Engine judge(List<Fit> fits, TriedNames names, Window window, Window read) {
+    long start = read.from();
     Situation situation = keepers.situation();
     EngineConfig config =
         room.engineConfig(situation.roster().stream().filter(it -> !it.hasEnded()).count());
@@ -119,25 +137,26 @@ public final class RuleTrial {
     var helpers = new Helpers(room.executor());
     config.executor = helpers;
     config.naming = names;
-    config.triggersFromSlice = Slices.of(window.from());
+    config.reportGetsChain = new ChainQuota(chains);
+    config.suspectGetsChain = new ChainQuota(Math.min(chains, SUSPECTS_MOST));
+    config.slicesWithTriggers =
+        slice -> slice >= Slices.of(window.from()) && slice <= Slices.of(window.to());
     config.pastSlices = pieces::describe;
     var engine = new Engine(config);
     engine.install(edition(fits, window));
-    long start = Math.max(earliest, window.from() - leadIn(fits, window));
+    
     IntStream.range(0, Keys.PARTITIONS).forEach(partition -> engine.stored(partition, start));
     // An engine goes back to the first node's start by itself, if that is near.
-    long firstJoin = firstJoin(situation);
+    long firstJoin = PastRecords.firstJoin(situation);
     long first =
         Slices.of(
             firstJoin >= start - config.searchMicros / 4 ? Math.min(firstJoin, start) : start);
     long last =
         Math.max(
             Slices.of(window.to()),
-            Math.min(Slices.of(window.to() + RUN_OUT), situation.lastWholeSlice()));
+            Math.min(Slices.of(read.to()), situation.lastWholeSlice()));
 
-    for (CompletableFuture<Stretch> next = fetch(first, last); next != null; ) {
-      Stretch stretch = await(next);
-      next = stretch.last() < last ? fetch(stretch.last() + 1, last) : null;
+    for (Stretch stretch : records.inTurn(first, last, room.executor())) {
       situation = keepers.situation();
       if (situation.rules().version() != recorded.installed.rules().version()
           && Slices.lastMicro(stretch.last()) >= recorded.installed.knownAt()) {
@@ -157,6 +176,9 @@ public final class RuleTrial {
         } while (helpers.awaitAny());
         keepers.reached(time);
       }
+      if (findings.checkedThrough() > window.to() && fits.stream().allMatch(it -> openOf(it.rule().name(), engine) == 0)) {
+        break;
+      }
       pieces.forgetBefore(
           Slices.of(findings.checkedThrough() - 4 * config.searchMicros - 6 * Timing.PROMISE));
     }
@@ -165,21 +187,9 @@ public final class RuleTrial {
     return engine;
   }
 
-  private static long firstJoin(Situation situation) {
-    return situation.roster().stream().mapToLong(NodeState::joinedAt).min().orElse(situation.now());
-  }
+  
 
-  private CompletableFuture<Stretch> fetch(long first, long last) {
-    return CompletableFuture.supplyAsync(() -> records.next(first, last), room.executor());
-  }
-
-  private static Stretch await(CompletableFuture<Stretch> fetched) {
-    try {
-      return fetched.join();
-    } catch (CompletionException failed) {
-      throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
-    }
-  }
+  
 
   /** Each rule is taken to have been installed as soon as agents recorded what it needs. */
   private RuleEdition edition(List<Fit> fits, Window window) {
@@ -192,7 +202,8 @@ public final class RuleTrial {
     return new RuleEdition(live.version(), on, List.of(), List.of(), 0, live.keySecret());
   }
 
-  private static long leadIn(List<Fit> fits, Window window) {
+  /** The time that the window's triggers may need. */
+  private static Window around(Window window, List<Fit> fits, long most) {
     long lookBack = 0;
     for (Rule rule : fits.stream().map(Fit::rule).toList()) {
       for (Clause clause : rule.clauses()) {
@@ -204,7 +215,9 @@ public final class RuleTrial {
         lookBack = Math.max(lookBack, isBounded ? own : Clause.FOREVER);
       }
     }
-    return Math.min(lookBack, Math.max(LEAD_IN_LEAST, window.micros())) + 2 * Timing.RETRY;
+    long reach = fits.stream().mapToLong(it -> it.rule().reachMicros()).max().orElse(0);
+    return new Window(
+        window.from() - Math.min(lookBack, most) - SLACK, window.to() + Math.min(reach, most) + SLACK);
   }
 
   private static boolean needsUnwatchedRecords(Fit fit) {
@@ -247,6 +260,13 @@ public final class RuleTrial {
     }
   }
 
+  private static long openOf(String rule, Engine engine) {
+    return engine.counted(rule, Counts.Kind.TRIGGERS)
+        - Stream.of(Counts.Kind.HELD, Counts.Kind.VIOLATED, Counts.Kind.UNCHECKED)
+            .mapToLong(kind -> engine.counted(rule, kind))
+            .sum();
+  }
+
   private Tried.OfRule resultOf(Fit fit, TriedNames names, Engine engine, Window judged) {
     String rule = fit.rule().name();
     List<String> lacks = names.lacks(fit.rule(), file);
@@ -265,14 +285,15 @@ public final class RuleTrial {
         held,
         violated,
         unchecked,
-        triggers - held - violated - unchecked,
-        engine.counted(rule, Counts.Kind.SUSPECTED),
+        openOf(rule, engine),
+        
         null,
         Times.instant(judged.from()),
         Times.instant(judged.to()),
         findings.gapsOf(rule, judged, unchecked > 0),
         List.copyOf(findings.errorsOf(rule)),
         findings.groupsOf(rule),
-        findings.violationsOf(rule));
+        findings.violationsOf(rule),
+        findings.suspectOf(rule));
   }
 }

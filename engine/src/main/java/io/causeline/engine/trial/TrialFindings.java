@@ -1,5 +1,7 @@
 package io.causeline.engine.trial;
 
+import org.jspecify.annotations.Nullable;
+
 import io.causeline.engine.GrowingReports;
 import io.causeline.engine.past.Window;
 import io.causeline.report.Cause;
@@ -39,6 +41,7 @@ final class TrialFindings {
   private final LongLinkedOpenHashSet latestIds = new LongLinkedOpenHashSet();
   private final Map<String, Map<String, Tried.Group>> groups = new HashMap<>();
   private final Map<String, List<Tried.Violation>> violations = new HashMap<>();
+  private final Map<String, Report> suspects = new HashMap<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final Map<String, Set<String>> errors = new HashMap<>();
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
@@ -54,13 +57,20 @@ final class TrialFindings {
 
   void add(Findings findings, long time) {
     for (Report report : findings.reports()) {
-      growing.add(report, latestIds.add(Keys.code(report.id())), time);
+      boolean isNew = latestIds.add(Keys.code(report.id()));
+      if (!report.events().isEmpty()) {
+        growing.add(report, isNew, time);
+      } else if (isNew) {
+        list(report, null);
+      }
       if (latestIds.size() > IDS_MOST) {
         latestIds.removeFirstLong();
       }
     }
     growing.advance(time);
     findings.gaps().forEach(this::add);
+    findings.reports().forEach(report -> clear(report.id()));
+    findings.cleared().forEach(this::clear);
     findings.checkedThrough().forEach((partition, through) -> checkedThrough[partition] = through);
     findings
         .counts()
@@ -69,8 +79,21 @@ final class TrialFindings {
                 errors.computeIfAbsent(rule, unused -> new TreeSet<>()).addAll(counts.errors()));
   }
 
+  private void clear(String suspect) {
+    suspects.values().removeIf(it -> it.id().equals(suspect));
+  }
+
+  @Nullable Report suspectOf(String rule) {
+    return suspects.get(rule);
+  }
+
   /** Past the limit, gaps with one cause become one. */
   void add(Gap gap) {
+    for (Report suspect : gap.suspects()) {
+      if (eventsKept < eventsMost && suspects.putIfAbsent(suspect.rule(), suspect) == null) {
+        eventsKept += suspect.events().size();
+      }
+    }
     boolean hasRoom = gaps.size() < GAPS_MOST || gaps.containsKey(gap.id());
     gaps.merge(
         hasRoom ? gap.id() : gap.cause() + " " + gap.isOfMissingRecords(),
@@ -105,11 +128,15 @@ final class TrialFindings {
       eventsKept += hasRoom ? report.events().size() : 0;
       own.put(id, new Tried.Group(id, report.clause(), 1, at, at, hasRoom ? report : null));
     }
+    list(report, id);
+  }
+
+  private void list(Report report, @Nullable String group) {
     if (violationsKept < VIOLATIONS_MOST) {
       violationsKept++;
       violations
           .computeIfAbsent(report.rule(), unused -> new ArrayList<>())
-          .add(new Tried.Violation(report.id(), id, at, report.bindings()));
+          .add(new Tried.Violation(report.id(), group, report.settledAt(), report.bindings()));
     }
   }
 
@@ -124,7 +151,10 @@ final class TrialFindings {
   }
 
   List<Tried.Violation> violationsOf(String rule) {
-    return violations.getOrDefault(rule, List.of());
+    return violations.getOrDefault(rule, List.of()).stream()
+        .filter(it -> Times.micros(it.settledAt()) <= settledBy)
+        .sorted(Comparator.comparing(Tried.Violation::settledAt))
+        .toList();
   }
 
   Set<String> errorsOf(String rule) {
@@ -154,7 +184,7 @@ final class TrialFindings {
     return cause == null
         || cause.compareTo(Cause.NEAR_LOSS) < 0
         || cause == Cause.NEVER_RECORDED
-        || cause == Cause.COSTLY_RULE;
+        ;
   }
 
   private static Tried.Unseen joined(Tried.Unseen one, Tried.Unseen other) {

@@ -1,5 +1,7 @@
 package io.causeline.monitor.story;
 
+import java.util.concurrent.CompletionException;
+
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -156,7 +158,9 @@ public final class Stories implements AutoCloseable {
 
   /** What a client is told of a story's or a study's failure. */
   public static RuntimeException refusalFor(@Nullable Throwable failure) {
-    if (failure instanceof BadQuery) {
+    if (failure instanceof CompletionException ofAnotherThread) {
+      return refusalFor(ofAnotherThread.getCause());
+    } else if (failure instanceof BadQuery) {
       return Refusal.badInput(String.valueOf(failure.getMessage()));
     } else if (failure instanceof CancellationException) {
       return Refusal.unavailable("the search was given up");

@@ -1,5 +1,8 @@
 package io.causeline.monitor.study;
 
+import io.causeline.engine.map.Mapping;
+import io.causeline.engine.suggest.Suggesting;
+
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
@@ -70,11 +73,20 @@ public final class Studies {
       result = CompletableFuture.supplyAsync(() -> run(work), means.executor);
     }
 
-    /** Bad input is refused here, before it waits for its turn. */
+    /** A bad file is refused here, before it waits for its turn. */
     private Function<TrialRoom, Record> prepare(Study study, Recorded recorded) {
-      Study.OfRules file = (Study.OfRules) study;
-      RuleSet rules = compile(file, recorded);
-      return room -> new RuleTrial(rules, recorded, keepers, room).run(window);
+      if (study instanceof Study.OfRules file) {
+        RuleSet rules = compile(file, recorded);
+        return room -> new RuleTrial(rules, recorded, keepers, room).run(window);
+      } else if (study instanceof Study.OfFlows flows) {
+        String key = flows.key();
+        return room ->
+            key == null
+                ? Suggesting.keys(recorded)
+                : new Suggesting(key, flows.limit(), recorded, keepers, room).run(window);
+      }
+      String start = ((Study.OfMessages) study).start();
+      return room -> new Mapping(start, keepers, room.executor(), room.heapBytes()).run(window);
     }
 
     private Record run(Function<TrialRoom, Record> work) {

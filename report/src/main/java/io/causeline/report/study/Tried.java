@@ -1,5 +1,9 @@
 package io.causeline.report.study;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.stream.Stream;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
@@ -12,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * What some rules would have found.
  *
  * @param from no earlier than the records reach
- * @param to every verdict that was settled by then is counted
- * @param messages how many were read, with those before {@code from} that triggers look back to
+ * @param to every trigger up to then is counted
+ * @param messages how many were read, with those outside that time that its triggers needed
  */
 public record Tried(
     Instant from,
@@ -29,6 +33,7 @@ public record Tried(
    * @param from later than the trial's own if agents began to record the rule's events only then
    * @param gaps why triggers are unchecked, and which records are missing
    * @param violations the first few thousand
+   * @param suspect one of the unchecked triggers that look like violations
    */
   public record OfRule(
       String rule,
@@ -37,20 +42,42 @@ public record Tried(
       @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long violated,
       @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long unchecked,
       @Nullable Long open,
-      @Nullable Long suspected,
+      
       @Nullable String cannotBeJudged,
       @Nullable Instant from,
       @Nullable Instant to,
       List<Unseen> gaps,
       List<String> notes,
       List<Group> groups,
-      List<Violation> violations) {
+      List<Violation> violations,
+      @Nullable Report suspect) {
 
     public static OfRule unjudged(String rule, String why) {
       return new OfRule(
-          rule, null, null, null, null, null, null, why, null, null, List.of(), List.of(),
-          List.of(), List.of());
+          rule, null, null, null, null, null, why, null, null, List.of(), List.of(), List.of(), List.of(), null);
     }
+
+    /** It never says "0 violated", which would read as "held" of what is unchecked or unseen. */
+    public String inWords() {
+      if (cannotBeJudged != null) {
+        return "cannot be judged: " + cannotBeJudged;
+      }
+      RuleCounts counts = counts();
+      
+      String verdicts =
+          Stream.of(
+                  counts.held() + " held",
+                  counts.violated() + " violated",
+                  counts.unchecked() + " unchecked" + (suspect == null ? "" : " (some look violated)"),
+                  counts.open() + " still open")
+              .filter(it -> !it.startsWith("0 "))
+              .collect(Collectors.joining(", "));
+      return (counts.triggers() == 0 ? "no trigger" : counts.triggers() + (counts.triggers() == 1 ? " trigger" : " triggers"))
+          + (gaps.stream().anyMatch(Unseen::hidesTriggers) ? " in what could be seen" : "")
+          + (verdicts.isEmpty() ? "" : ": " + verdicts);
+    }
+
+    
 
     /** All 0 if it cannot be judged. */
     public RuleCounts counts() {
@@ -68,7 +95,8 @@ public record Tried(
   public record Unseen(String reason, Instant from, Instant to, boolean hidesTriggers) {}
 
   /**
-   * Violations that look like one bug, as the stored reports' groups do.
+   * Violations that look like one bug, as the stored reports' groups do. Only a rule's first few
+   * hundred are grouped.
    *
    * @param example null once a trial holds too many chains
    */
@@ -77,5 +105,5 @@ public record Tried(
 
   /** It has the id that the rule would give its report if it were installed. */
   public record Violation(
-      String id, String group, Instant settledAt, Map<String, Object> bindings) {}
+      String id, @Nullable String group, Instant settledAt, Map<String, Object> bindings) {}
 }

@@ -1,0 +1,102 @@
+package io.causeline.engine.suggest;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import java.util.stream.Stream;
+import io.causeline.report.study.Suggested;
+import io.causeline.report.study.Tried;
+
+import io.causeline.report.study.Suggested.Kind;
+
+/**
+ * What is known of one draft.
+ *
+ * @param mined its trial on the time that it was mined from; null where that is too much to judge
+ * @param later its trial on the time after that; null if there is too little
+ */
+record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable OfRule later) {
+  /** With more violations than this, an order that the quick reading saw is not the rule. */
+  private static final double EXCEPTIONS_MOST = 0.2;
+
+  private Stream<Tried.OfRule> trials() {
+    return Stream.of(mined, later).flatMap(Stream::ofNullable);
+  }
+
+  /** The engine's verdicts overrule the quick reading. Empty if they leave nothing to propose. */
+  Optional<Suggested.Proposal> proposal() {
+    RuleCounts all = trials().map(Tried.OfRule::counts).reduce(RuleCounts.NONE, RuleCounts::plus);
+    long decided = all.held() + all.violated();
+    Pair pair = draft.candidate().pair();
+    Kind kind = draft.candidate().kind();
+    boolean isRare = pair.share(pair.ordered) > 1 - EXCEPTIONS_MOST;
+    if (all.violated() > 0) {
+      kind = kind == Kind.ALWAYS ? Kind.EXCEPTION : kind;
+    } else if (mined != null ? all.unchecked() == 0 : !isRare && all.held() > all.unchecked()) {
+      kind = Kind.ALWAYS;
+    }
+    boolean isOfUse =
+        switch (kind) {
+          case RACE -> all.violated() > 0 || (mined == null ? decided > 0 || !isRare : hasSuspect());
+          case EXCEPTION -> decided > 0 && (double) all.violated() <= EXCEPTIONS_MOST * (double) decided && (all.violated() > 0 || mined == null || hasSuspect());
+          case ALWAYS -> all.held() > all.unchecked();
+        };
+    return isOfUse
+        ? Optional.of(
+            new Suggested.Proposal(
+                draft.name(),
+                kind,
+                draft.text(),
+                sentences(kind, pair),
+                later == null ? RuleCounts.NONE : later.counts(),
+                example()))
+        : Optional.empty();
+  }
+
+  private boolean hasSuspect() {
+    return trials().anyMatch(it -> it.suspect() != null);
+  }
+
+  private @Nullable Report example() {
+    return Stream.concat(
+            trials().flatMap(it -> it.groups().stream()).map(Tried.Group::example),
+            trials().filter(it -> draft.candidate().kind() != Kind.ALWAYS).map(Tried.OfRule::suspect))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<String> sentences(Kind kind, Pair pair) {
+    String trigger = "`" + pair.trigger.pattern() + "`";
+    String other = "`" + pair.other.pattern() + "`";
+    String order = trigger + (pair.looksBack ? " came after " : " led to ") + other;
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        switch (kind) {
+          case RACE ->
+              "%s was earlier on the clock than %s in %d of %d cases. In %d of them no path of the flow's own led from one to the other."
+                  .formatted(other, trigger, pair.inTime, pair.triggers, pair.racing());
+          case EXCEPTION -> order + " nearly always" + howBroken(pair) + ".";
+          case ALWAYS -> "%s, at most %d ms apart.".formatted(order, (pair.longestMicros + 999) / 1_000);
+        });
+    if (mined != null) {
+      lines.add("Judged on the time that was mined: " + mined.inWords() + ".");
+    }
+    if (later != null) {
+      lines.add("Judged on later time: " + later.inWords() + ".");
+    }
+    return lines;
+  }
+
+  private static String howBroken(Pair pair) {
+    int broken = pair.triggers - pair.ordered;
+    return broken == 0
+        ? ""
+        : ", but not in %d of %d cases".formatted(broken, pair.triggers)
+            + (pair.reversed == 0 ? "" : ", of which " + pair.reversed + " had it the other way round");
+  }
+}

@@ -1,0 +1,51 @@
+package io.causeline.engine.suggest;
+
+import java.util.BitSet;
+
+/** How the events of one kind stand to each trigger of another, in the flows that were mined. */
+final class Pair {
+  final Happening trigger;
+  final Happening other;
+  final boolean looksBack;
+
+  /** The flows in which some trigger has no such event in order with it. */
+  final BitSet broken = new BitSet();
+
+  int triggers;
+
+  /** Of the triggers: with such an event on the right side by the clock, and by a path. */
+  int inTime;
+
+  int ordered;
+  int caused;
+
+  /** Those whose flow has such an event only on the wrong side. */
+  int reversed;
+
+  /** Of those that only the clock puts in order: the trigger is not from outside, and the two have an earlier event in common. */
+  int forked;
+
+  /** Summed over those that are in time: how many events apart the two are. */
+  long distance;
+
+  long longestMicros;
+
+  Pair(Happening trigger, Happening other, boolean looksBack) {
+    this.trigger = trigger;
+    this.other = other;
+    this.looksBack = looksBack;
+  }
+
+  double share(int count) {
+    return (double) count / triggers;
+  }
+
+  double meanDistance() {
+    return (double) distance / Math.max(1, inTime);
+  }
+
+  /** Those that only the clock puts in order. */
+  int racing() {
+    return inTime - ordered;
+  }
+}

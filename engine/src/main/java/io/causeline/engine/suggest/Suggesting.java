@@ -1,0 +1,163 @@
+package io.causeline.engine.suggest;
+
+import java.util.ArrayList;
+import io.causeline.engine.story.BadQuery;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.function.Function;
+import java.util.HashSet;
+import io.causeline.engine.past.Keepers;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.causeline.engine.past.PastRecords;
+import io.causeline.engine.past.RecentRecords;
+import io.causeline.engine.trial.Recorded;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import io.causeline.engine.trial.RuleTrial;
+import java.util.Set;
+import io.causeline.wire.Slices;
+import io.causeline.rules.classes.Spelling;
+import io.causeline.report.study.Suggested;
+import io.causeline.report.Times;
+import java.util.TreeSet;
+import io.causeline.engine.trial.TrialRoom;
+import io.causeline.report.study.Tried;
+import io.causeline.engine.past.Window;
+
+import io.causeline.report.study.Suggested.Kind;
+import io.causeline.report.study.Suggested.Proposal;
+
+/** Makes one {@link Suggested}. One thread uses it, and waits. */
+public final class Suggesting {
+  /** Of a busier window, only the beginning is mined, and a third as much after it is judged. */
+  private static final long RECORDS_MINED_MOST = 24_000_000;
+
+  /** With fewer flows on either side, the time is not divided. */
+  private static final int FLOWS_OF_A_PART_LEAST = 4;
+
+  private final String field;
+  private final int limit;
+  private final Recorded recorded;
+  private final Keepers keepers;
+  private final TrialRoom room;
+  private final String declarations;
+  private final long shownSince;
+  private final List<String> notes = new ArrayList<>();
+
+  private record Reading(List<Flow> flows, long through) {}
+
+  /** Throws {@link BadQuery} unless a {@code show} records the field. */
+  public Suggesting(String field, int limit, Recorded recorded, Keepers keepers, TrialRoom room) {
+    this.field = field;
+    this.limit = limit;
+    this.recorded = recorded;
+    this.keepers = keepers;
+    this.room = room;
+    shownSince = recorded.shownSince(field).orElseThrow(() -> notShown(field, recorded));
+    declarations = Drafts.declarations(field, recorded.declared());
+  }
+
+  private static BadQuery notShown(String field, Recorded recorded) {
+    Set<String> known = new TreeSet<>(recorded.declared().shown());
+    recorded.catalog().forEach(seen -> seen.fields().forEach(it -> known.add(it.path())));
+    String hint = known.contains(field) ? "" : Spelling.hint(field, known);
+    return new BadQuery(
+        "the field '%s' is not recorded%s"
+            .formatted(field, hint.isEmpty() ? ". Install a file with `show " + field + "`, and let some traffic pass" : hint));
+  }
+
+  /** The answer where no key is given. */
+  public static Suggested keys(Recorded recorded) {
+    return new Suggested(0, "", List.of(), LikelyKeys.in(recorded.catalog(), recorded.declared().shown()), List.of());
+  }
+
+  public Suggested run(Window asked) {
+    var source = new PastRecords(keepers, room.heapBytes());
+    Window window = asked.notBefore(Math.max(shownSince, source.earliest(source.keptFrom())));
+    Reading reading = read(source, window);
+    boolean isBusy = reading.through < window.to() - (reading.through - window.from()) / 3;
+    long split = isBusy ? reading.through : split(reading);
+    var mined = new Window(window.from(), split);
+    var later = new Window(split + 1, isBusy ? split + mined.micros() / 3 : window.to());
+    var table = new FlowTable(reading.flows, split);
+    long flows = table.flows.size();
+    List<Drafts.Draft> drafts = drafts(table);
+    reading.flows.forEach(flow -> flow.events.clear());
+
+    notes.add("Mined from %d flows of %s, from %s to %s.".formatted(flows, field, Times.instant(mined.from()), Times.instant(mined.to())));
+    if (flows < Candidates.TRIGGERS_LEAST) {
+      notes.add("That is too few. Let more traffic pass, or read further back.");
+    } else if (later.micros() <= 0) {
+      notes.add("There was too little traffic to keep some of it back for scoring.");
+    }
+    Map<String, Tried.OfRule> onMined = isBusy ? Map.of() : judge(drafts, mined, 0);
+    Map<String, Tried.OfRule> onLater = judge(drafts, later, mined.micros());
+    List<Proposal> proposals =
+        drafts.stream()
+            .flatMap(it -> new Grounds(it, onMined.get(it.name()), onLater.get(it.name())).proposal().stream())
+            .toList();
+    return new Suggested(flows, declarations, best(proposals, Proposal::kind, limit), List.of(), notes);
+  }
+
+  private Reading read(PastRecords source, Window window) {
+    var recent = new RecentRecords(source, keepers, room.executor(), room.heapBytes() / 2);
+    var reader = new FlowReader(field, recent, room.heapBytes() / 4);
+    long through = recent.read(window, RECORDS_MINED_MOST, reader::read);
+    if (recent.lacksSome()) {
+      notes.add("Some records of this time are missing.");
+    }
+    return new Reading(reader.flows(), through);
+  }
+
+  /** The start of the last third of the flows, if enough have ended by then. */
+  private static long split(Reading reading) {
+    List<Flow> flows = reading.flows;
+    long split = flows.size() < 3 * FLOWS_OF_A_PART_LEAST ? 0 : flows.get(flows.size() * 2 / 3).get(0).clock();
+    long end = Slices.firstMicro(Slices.of(split)) - 1;
+    long ended = flows.stream().filter(it -> it.get(it.events.size() - 1).clock() <= end).count();
+    return ended < FLOWS_OF_A_PART_LEAST ? reading.through : end;
+  }
+
+  /** More are tried than are wanted, since the engine refutes some. */
+  private List<Drafts.Draft> drafts(FlowTable table) {
+    List<Candidates.Candidate> all =
+        new Candidates(table, keepers::awaitTurn).byKind().values().stream().flatMap(List::stream).toList();
+    var drafts = new Drafts(field, table);
+    return best(all, Candidates.Candidate::kind, limit + limit / 2 + 2).stream()
+        .map(drafts::of)
+        .filter(it -> compile(List.of(it)).isPresent())
+        .toList();
+  }
+
+  /** Each kind is sure of a third of the places, and those that are left go by rank. */
+  private static <T> List<T> best(List<T> all, Function<T, Kind> kindOf, int places) {
+    List<T> ranked = all.stream().sorted(Comparator.comparing(kindOf)).toList();
+    Set<T> chosen = new HashSet<>();
+    for (Kind kind : Kind.values()) {
+      ranked.stream().filter(it -> kindOf.apply(it) == kind).limit(places / 3).forEach(chosen::add);
+    }
+    ranked.stream().takeWhile(it -> chosen.size() < places).forEach(chosen::add);
+    return ranked.stream().filter(chosen::contains).toList();
+  }
+
+  /** Empty if a class or a kind has a name that no rule can write. */
+  private Optional<RuleSet> compile(List<Drafts.Draft> drafts) {
+    try {
+      String rules = drafts.stream().map(Drafts.Draft::text).collect(Collectors.joining());
+      return Optional.of(recorded.compile("suggested.rules", declarations + rules));
+    } catch (RuleException unwritable) {
+      return Optional.empty();
+    }
+  }
+
+  private Map<String, Tried.OfRule> judge(List<Drafts.Draft> drafts, Window window, long marginMost) {
+    if (drafts.isEmpty() || window.micros() <= 0) {
+      return Map.of();
+    }
+    var trial = new RuleTrial(compile(drafts).orElseThrow(), recorded, keepers, room).withFewChains();
+    return (marginMost == 0 ? trial.run(window) : trial.run(window, marginMost))
+        .rules().stream().collect(Collectors.toMap(Tried.OfRule::rule, it -> it));
+  }
+}

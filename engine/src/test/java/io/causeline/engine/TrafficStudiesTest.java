@@ -1,0 +1,185 @@
+package io.causeline.engine;
+
+import java.util.stream.Collectors;
+import io.causeline.engine.host.EngineConfig;
+import java.util.function.IntFunction;
+import java.util.List;
+import io.causeline.report.study.Mapped;
+import io.causeline.engine.map.Mapping;
+import org.jspecify.annotations.Nullable;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import io.causeline.report.study.Suggested;
+import io.causeline.engine.suggest.Suggesting;
+import org.junit.jupiter.api.Test;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.report.study.Suggested.Kind;
+import io.causeline.report.study.Suggested.Proposal;
+
+/** Maps and suggestions from flows in which a shipment has its payment captured, and is released. */
+class TrafficStudiesTest {
+  private static final int FLOWS = 60;
+
+  record Book(long shipment) {}
+
+  record Capture(long shipment) {}
+
+  record Due(long shipment) {}
+
+  record Tick() {}
+
+  /** What a flow does about its payment. */
+  private enum Payment {
+    AWAITED,
+    /** The answer comes in time, but the release has not waited for it. */
+    NOT_AWAITED,
+    /** The same, and the busy bank happens to tell the dock something in between. */
+    HEARD_BY_ACCIDENT,
+    AFTER_RELEASE
+  }
+
+  private final SceneStudies studies = new SceneStudies(new EngineConfig(64 << 20), "show shipment");
+  private final Scene scene = studies.scene;
+
+  TrafficStudiesTest() throws RuleException {}
+
+  private void play(IntFunction<Payment> payments) {
+    scene.pass(ofSeconds(1));
+    Entity bank = scene.west.start("Bank", 0);
+    Entity dock = scene.east.start("Dock", 0);
+    Entity yard = scene.east.start("Yard", 0);
+    for (int id = 1; id <= FLOWS; id++) {
+      Payment payment = payments.apply(id);
+      Entity shipment = scene.east.start("Shipment", id);
+      Sent capture = shipment.receives(scene.fromOutside(new Book(id))).sends(new Capture(id));
+      Sent due = payment == Payment.AWAITED ? null : shipment.sends(new Due(id));
+      if (payment != Payment.AFTER_RELEASE) {
+        shipment.receives(bank.receives(capture).sends(new Ack(id)));
+      }
+      if (payment == Payment.HEARD_BY_ACCIDENT) {
+        dock.receives(shipment.sends(new Tick()));
+      }
+      yard.receives(due != null ? due : shipment.sends(new Due(id)));
+      dock.receives(yard.sends(new Release(id)));
+      if (payment == Payment.AFTER_RELEASE) {
+        shipment.receives(bank.receives(capture).sends(new Ack(id)));
+      }
+      scene.pass(ofMillis(100));
+    }
+    scene.pass(ofSeconds(20));
+  }
+
+  private Suggested suggest(String key) {
+    return new Suggesting(key, 20, studies.recorded(), studies, studies.room()).run(studies.last("1h"));
+  }
+
+  private Mapped map(@Nullable String start) {
+    return new Mapping(start, studies, studies.room().executor(), studies.heapBytes).run(studies.last("1h"));
+  }
+
+  @Test
+  void aMapCountsEachWayBetweenKinds() {
+    play(id -> id % 3 == 0 ? Payment.HEARD_BY_ACCIDENT : Payment.AWAITED);
+
+    assertThat(map(null).edges())
+        .extracting(Mapped.Edge::from, Mapped.Edge::message, Mapped.Edge::to, Mapped.Edge::count)
+        .containsExactlyInAnyOrder(
+            tuple("(outside)", "Book", "Shipment", 60L),
+            tuple("Shipment", "Capture", "Bank", 60L),
+            tuple("Bank", "Ack", "Shipment", 60L),
+            tuple("Shipment", "Due", "Yard", 60L),
+            tuple("Yard", "Release", "Dock", 60L),
+            tuple("Shipment", "Tick", "Dock", 20L));
+  }
+
+  @Test
+  void aMapFromAMessageHasOnlyItsEffectsInOrder() {
+    play(id -> id % 3 == 0 ? Payment.NOT_AWAITED : Payment.AWAITED);
+
+    Mapped map = map("Capture");
+
+    assertThat(map.flows()).isEqualTo(60);
+    assertThat(map.edges())
+        .extracting(Mapped.Edge::message, Mapped.Edge::count)
+        .containsExactly(tuple("Capture", 60L), tuple("Ack", 60L), tuple("Due", 40L), tuple("Release", 40L));
+    assertThat(map("Captrue").notes()).singleElement().asString().contains("did you mean 'Capture'");
+  }
+
+  @Test
+  void anAnswerThatNobodyWaitsForIsTheFirstRace() throws RuleException {
+    play(id -> Payment.NOT_AWAITED);
+
+    Suggested found = suggest("shipment");
+
+    Proposal race = found.proposals().get(0);
+    assertThat(found.proposals()).filteredOn(it -> it.kind() == Kind.RACE).containsExactly(race);
+    assertThat(race.text()).contains("when Dock receives Release", "by Shipment receives Ack");
+    assertThat(race.score()).isEqualTo(new RuleCounts(20, 0, 20, 0, List.of(), List.of()));
+    assertThat(race.example()).isNotNull();
+    String file = found.declarations() + found.proposals().stream().map(Proposal::text).collect(Collectors.joining());
+    assertThat(RuleCompiler.compile("suggested", file).rules()).allMatch(Rule::shadow);
+  }
+
+  @Test
+  void theMendedFlowHasNoRaceAndNoRuleThatOthersImply() {
+    play(id -> Payment.AWAITED);
+
+    assertThat(suggest("shipment").proposals())
+        .allMatch(it -> it.kind() == Kind.ALWAYS && it.score().held() == 20)
+        .extracting(Proposal::rule)
+        .containsExactlyInAnyOrder(
+            "book-gets-ack", "book-before-capture", "capture-before-ack", "ack-before-due", "due-before-release");
+  }
+
+  @Test
+  void aRaceInOneFlowOfThirtyComesFirst() {
+    play(id -> id % 30 == 5 ? Payment.HEARD_BY_ACCIDENT : Payment.AWAITED);
+
+    Proposal first = suggest("shipment").proposals().get(0);
+
+    assertThat(first.kind()).isEqualTo(Kind.RACE);
+    assertThat(first.rule()).isEqualTo("ack-before-due");
+    assertThat(first.evidence().get(0)).contains("40 of 40", "In 2 of them");
+  }
+
+  @Test
+  void aRareReversalIsAnException() {
+    play(id -> id % 30 == 5 ? Payment.AFTER_RELEASE : Payment.AWAITED);
+
+    Proposal first = suggest("shipment").proposals().get(0);
+
+    assertThat(first.kind()).isEqualTo(Kind.EXCEPTION);
+    assertThat(first.rule()).isEqualTo("ack-before-due");
+    assertThat(first.evidence().get(0)).contains("2 had it the other way round");
+  }
+
+  @Test
+  void aFileForAHashedKeyKeepsItHashed() throws RuleException {
+    studies.apply("show shipment hash field shipment hash actor Shipment");
+    play(id -> Payment.NOT_AWAITED);
+
+    Suggested found = suggest("shipment");
+
+    assertThat(found.declarations()).contains("hash field shipment", "hash actor \"Shipment\"");
+    assertThat(found.proposals().get(0).example())
+        .satisfies(it -> assertThat(it.bindings().get("k")).asString().startsWith("#"));
+  }
+
+  @Test
+  void aKeyThatIsNotRecordedIsRefused() {
+    assertThatThrownBy(() -> suggest("truck")).hasMessageContaining("Install a file with `show truck`");
+    assertThatThrownBy(() -> suggest("shipmet")).hasMessageContaining("did you mean 'shipment'");
+  }
+}
