@@ -98,7 +98,9 @@ public final class Guard implements Handler {
       checkUser(http);
       checkHost(http);
     }
-    if (changes(http) && List.of().equals(Caller.authorOf(http).sets())) {
+    if (changes(http)
+        && !http.path().equals(StudiesClient.TRY)
+        && List.of().equals(Caller.authorOf(http).sets())) {
       throw Refusal.forbidden(
           Caller.authorOf(http).name() + " is a reader, and cannot change anything");
     }

@@ -1,13 +1,12 @@
 package io.causeline.api;
 
-import io.causeline.report.study.Mapped;
-import io.causeline.report.study.Suggested;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.report.Json;
+import io.causeline.report.study.Mapped;
 import io.causeline.report.study.Period;
 import io.causeline.report.study.Progress;
 import io.causeline.report.study.Study;
+import io.causeline.report.study.Suggested;
 import io.causeline.report.study.Tried;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,8 @@ public final class StudiesClient {
   }
 
   public Mapped map(Study.OfMessages study) {
-    return await(MAP + "?" + Query.parameter("message", study.start()), null, study.period(), Mapped.class);
+    return await(
+        MAP + "?" + Query.parameter("message", study.start()), null, study.period(), Mapped.class);
   }
 
   public Suggested suggest(Study.OfFlows study) {

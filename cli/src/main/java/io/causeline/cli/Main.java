@@ -1,7 +1,5 @@
 package io.causeline.cli;
 
-import io.causeline.cli.rules.MapCommand;
-
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.MonitorCommand;
 import io.causeline.cli.cluster.WarmUpCommand;
@@ -37,6 +35,7 @@ import io.causeline.cli.reports.TraceCommand;
 import io.causeline.cli.reports.WebCommand;
 import io.causeline.cli.reports.WebhooksCommand;
 import io.causeline.cli.rules.CatalogCommand;
+import io.causeline.cli.rules.MapCommand;
 import io.causeline.cli.rules.RulesCommand;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;

@@ -1,7 +1,5 @@
 package io.causeline.cli;
 
-import io.causeline.rules.RuleCompiler;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +18,7 @@ import io.causeline.report.Times;
 import io.causeline.report.study.Period;
 import io.causeline.report.study.Study;
 import io.causeline.report.study.Tried;
+import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleSets;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.Field;

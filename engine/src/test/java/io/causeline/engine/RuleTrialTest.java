@@ -1,8 +1,5 @@
 package io.causeline.engine;
 
-import java.util.stream.LongStream;
-import io.causeline.report.Report;
-
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,12 +9,14 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.study.Tried;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.EventKind;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

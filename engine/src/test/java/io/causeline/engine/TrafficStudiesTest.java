@@ -1,20 +1,5 @@
 package io.causeline.engine;
 
-import java.util.stream.Collectors;
-import io.causeline.engine.host.EngineConfig;
-import java.util.function.IntFunction;
-import java.util.List;
-import io.causeline.report.study.Mapped;
-import io.causeline.engine.map.Mapping;
-import org.jspecify.annotations.Nullable;
-import io.causeline.rules.Rule;
-import io.causeline.rules.RuleCompiler;
-import io.causeline.report.RuleCounts;
-import io.causeline.rules.RuleException;
-import io.causeline.report.study.Suggested;
-import io.causeline.engine.suggest.Suggesting;
-import org.junit.jupiter.api.Test;
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,10 +10,26 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.map.Mapping;
+import io.causeline.engine.suggest.Suggesting;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.study.Mapped;
+import io.causeline.report.study.Suggested;
 import io.causeline.report.study.Suggested.Kind;
 import io.causeline.report.study.Suggested.Proposal;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
-/** Maps and suggestions from flows in which a shipment has its payment captured, and is released. */
+/**
+ * Maps and suggestions from flows in which a shipment has its payment captured, and is released.
+ */
 class TrafficStudiesTest {
   private static final int FLOWS = 60;
 
@@ -50,7 +51,8 @@ class TrafficStudiesTest {
     AFTER_RELEASE
   }
 
-  private final SceneStudies studies = new SceneStudies(new EngineConfig(64 << 20), "show shipment");
+  private final SceneStudies studies =
+      new SceneStudies(new EngineConfig(64 << 20), "show shipment");
   private final Scene scene = studies.scene;
 
   TrafficStudiesTest() throws RuleException {}
@@ -82,11 +84,13 @@ class TrafficStudiesTest {
   }
 
   private Suggested suggest(String key) {
-    return new Suggesting(key, 20, studies.recorded(), studies, studies.room()).run(studies.last("1h"));
+    return new Suggesting(key, 20, studies.recorded(), studies, studies.room())
+        .run(studies.last("1h"));
   }
 
   private Mapped map(@Nullable String start) {
-    return new Mapping(start, studies, studies.room().executor(), studies.heapBytes).run(studies.last("1h"));
+    return new Mapping(start, studies, studies.room().executor(), studies.heapBytes)
+        .run(studies.last("1h"));
   }
 
   @Test
@@ -113,8 +117,12 @@ class TrafficStudiesTest {
     assertThat(map.flows()).isEqualTo(60);
     assertThat(map.edges())
         .extracting(Mapped.Edge::message, Mapped.Edge::count)
-        .containsExactly(tuple("Capture", 60L), tuple("Ack", 60L), tuple("Due", 40L), tuple("Release", 40L));
-    assertThat(map("Captrue").notes()).singleElement().asString().contains("did you mean 'Capture'");
+        .containsExactly(
+            tuple("Capture", 60L), tuple("Ack", 60L), tuple("Due", 40L), tuple("Release", 40L));
+    assertThat(map("Captrue").notes())
+        .singleElement()
+        .asString()
+        .contains("did you mean 'Capture'");
   }
 
   @Test
@@ -128,7 +136,9 @@ class TrafficStudiesTest {
     assertThat(race.text()).contains("when Dock receives Release", "by Shipment receives Ack");
     assertThat(race.score()).isEqualTo(new RuleCounts(20, 0, 20, 0, List.of(), List.of()));
     assertThat(race.example()).isNotNull();
-    String file = found.declarations() + found.proposals().stream().map(Proposal::text).collect(Collectors.joining());
+    String file =
+        found.declarations()
+            + found.proposals().stream().map(Proposal::text).collect(Collectors.joining());
     assertThat(RuleCompiler.compile("suggested", file).rules()).allMatch(Rule::shadow);
   }
 
@@ -140,7 +150,11 @@ class TrafficStudiesTest {
         .allMatch(it -> it.kind() == Kind.ALWAYS && it.score().held() == 20)
         .extracting(Proposal::rule)
         .containsExactlyInAnyOrder(
-            "book-gets-ack", "book-before-capture", "capture-before-ack", "ack-before-due", "due-before-release");
+            "book-gets-ack",
+            "book-before-capture",
+            "capture-before-ack",
+            "ack-before-due",
+            "due-before-release");
   }
 
   @Test
@@ -179,7 +193,8 @@ class TrafficStudiesTest {
 
   @Test
   void aKeyThatIsNotRecordedIsRefused() {
-    assertThatThrownBy(() -> suggest("truck")).hasMessageContaining("Install a file with `show truck`");
+    assertThatThrownBy(() -> suggest("truck"))
+        .hasMessageContaining("Install a file with `show truck`");
     assertThatThrownBy(() -> suggest("shipmet")).hasMessageContaining("did you mean 'shipment'");
   }
 }

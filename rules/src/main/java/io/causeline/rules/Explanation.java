@@ -208,7 +208,9 @@ public final class Explanation {
 
   /** A kind as a rule writes it. An empty one is any. */
   public static String actor(String kind) {
-    return kind.isEmpty() ? "any" : kind.matches("[\\p{L}_$][\\p{L}\\d_$]*") ? kind : '"' + kind + '"';
+    return kind.isEmpty()
+        ? "any"
+        : kind.matches("[\\p{L}_$][\\p{L}\\d_$]*") ? kind : '"' + kind + '"';
   }
 
   /** As {@link #pattern(EventKind, String, String)}, for the events that a pattern names. */

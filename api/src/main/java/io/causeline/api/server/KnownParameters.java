@@ -48,7 +48,8 @@ final class KnownParameters {
               "job", "outline");
       case "phases" -> List.of("from");
       case "map" -> List.of("message", "since", "from", "to", "for", "job", "outline");
-      case "rules/suggest" -> List.of("key", "limit", "since", "from", "to", "for", "job", "outline");
+      case "rules/suggest" ->
+          List.of("key", "limit", "since", "from", "to", "for", "job", "outline");
       case "rules/try" -> List.of("since", "from", "to", "for", "job", "outline");
       case "audit" -> List.of("set", "before", "limit");
       case "sets" -> List.of("cleared");

@@ -1,17 +1,16 @@
 package io.causeline.api.server;
 
-import io.causeline.report.outline.ChainGraph;
-import io.causeline.report.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.causeline.report.outline.Outline;
-import io.causeline.report.Report;
-
 import io.causeline.api.Backend;
 import io.causeline.api.Query;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
 import io.causeline.api.StudiesClient;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import io.causeline.report.outline.ChainGraph;
+import io.causeline.report.outline.Outline;
 import io.causeline.report.study.Period;
 import io.causeline.report.study.Progress;
 import io.causeline.report.study.Study;
@@ -26,7 +25,9 @@ final class StudyRoutes {
   static void addTo(RoutesConfig routes, Backend backend) {
     routes.get(
         StudiesClient.MAP,
-        http -> answer(http, backend, new Study.OfMessages(Query.text(http, "message"), periodOf(http))));
+        http ->
+            answer(
+                http, backend, new Study.OfMessages(Query.text(http, "message"), periodOf(http))));
     routes.get(
         StudiesClient.SUGGEST,
         http -> {
@@ -43,7 +44,8 @@ final class StudyRoutes {
 
   private static void answer(Context http, Backend backend, Study study) {
     Record answer = backend.study(study, Query.text(http, "job"));
-    JsonNode json = Json.MAPPER.valueToTree(answer instanceof Progress ? Map.of("progress", answer) : answer);
+    JsonNode json =
+        Json.MAPPER.valueToTree(answer instanceof Progress ? Map.of("progress", answer) : answer);
     if (Query.flag(http, "outline", false)) {
       json.findParents("clauseText").forEach(StudyRoutes::addOutline);
     }

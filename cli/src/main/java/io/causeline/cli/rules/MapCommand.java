@@ -1,20 +1,20 @@
 package io.causeline.cli.rules;
 
-import java.util.concurrent.Callable;
 import io.causeline.cli.cluster.ClusterOptions;
-import picocli.CommandLine.Command;
 import io.causeline.cli.terminal.Exit;
-import java.io.IOException;
-import java.util.Locale;
-import io.causeline.report.study.Mapped;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.causeline.cli.terminal.Out;
-import java.util.stream.Stream;
-import io.causeline.report.study.Study;
 import io.causeline.cli.terminal.Table;
 import io.causeline.cli.terminal.Text;
+import io.causeline.report.study.Mapped;
+import io.causeline.report.study.Study;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "map",
@@ -49,7 +49,8 @@ public final class MapCommand implements Callable<Integer> {
   }
 
   private Table table(Mapped map) {
-    Table table = new Table("from", "message", "to", "count", "median", "p99", start == null ? "" : "after");
+    Table table =
+        new Table("from", "message", "to", "count", "median", "p99", start == null ? "" : "after");
     for (Mapped.Edge edge : map.edges()) {
       table.row(
           edge.from(),
@@ -72,11 +73,19 @@ public final class MapCommand implements Callable<Integer> {
   }
 
   private Stream<String> notes(Mapped map) {
-    String what = map.edges().isEmpty() ? "No messages" : map.flows() == null ? "Messages" : Text.count(map.flows(), "flow") + " of " + start;
-    String time = "%s from %s to %s.".formatted(what, PeriodOptions.seconds(map.from()), PeriodOptions.seconds(map.to()));
+    String what =
+        map.edges().isEmpty()
+            ? "No messages"
+            : map.flows() == null ? "Messages" : Text.count(map.flows(), "flow") + " of " + start;
+    String time =
+        "%s from %s to %s."
+            .formatted(what, PeriodOptions.seconds(map.from()), PeriodOptions.seconds(map.to()));
     String sample =
         map.shareRead() < 1
-            ? String.format(Locale.ROOT, " The counts are estimated from %.1f%% of that time.", 100 * map.shareRead())
+            ? String.format(
+                Locale.ROOT,
+                " The counts are estimated from %.1f%% of that time.",
+                100 * map.shareRead())
             : "";
     return Stream.concat(Stream.of(time + sample), map.notes().stream()).map(Text::safe);
   }

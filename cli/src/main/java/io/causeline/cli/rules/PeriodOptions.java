@@ -32,9 +32,10 @@ class PeriodOptions {
       description = "How far back to read, such as 2h. Default: " + Period.SINCE_USUAL + ".")
   @Nullable String since;
 
-  
-
-  @Option(names = "--to", paramLabel = "TIME", description = "Read up to this RFC 3339 time. Default: now.")
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      description = "Read up to this RFC 3339 time. Default: now.")
   @Nullable Instant to;
 
   @Option(

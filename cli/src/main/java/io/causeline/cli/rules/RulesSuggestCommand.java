@@ -1,26 +1,27 @@
 package io.causeline.cli.rules;
 
-import java.util.concurrent.Callable;
 import io.causeline.cli.cluster.ClusterOptions;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import io.causeline.cli.terminal.Exit;
-import java.io.IOException;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import io.causeline.cli.terminal.Out;
-import io.causeline.report.Report;
 import io.causeline.cli.reports.ReportText;
-import io.causeline.report.study.Study;
-import io.causeline.report.study.Suggested;
+import io.causeline.cli.terminal.Exit;
+import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Table;
 import io.causeline.cli.terminal.Text;
+import io.causeline.report.Report;
+import io.causeline.report.study.Study;
+import io.causeline.report.study.Suggested;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "suggest",
-    description = "Propose shadow rules from recorded traffic: races, exceptions and what always holds.")
+    description =
+        "Propose shadow rules from recorded traffic: races, exceptions and what always holds.")
 final class RulesSuggestCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
   @Mixin PeriodOptions.WithFrom time;
@@ -31,7 +32,10 @@ final class RulesSuggestCommand implements Callable<Integer> {
       description = "The field that ties a flow together. Without it, likely fields are listed.")
   @Nullable String key;
 
-  @Option(names = "--limit", paramLabel = "N", description = "The most rules. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "The most rules. Default: ${DEFAULT-VALUE}.")
   int limit = Study.OfFlows.LIMIT_USUAL;
 
   @Option(names = "--json", description = "Print one JSON object for each rule or field.")
@@ -56,10 +60,16 @@ final class RulesSuggestCommand implements Callable<Integer> {
       return "No field of the catalog is a number or a text that several messages have.";
     }
     Table table = new Table("field", "messages", "kinds of actor", "recorded");
-    keys.forEach(it -> table.row(it.field(), it.messages(), it.kinds(), it.isShown() ? "yes" : "no"));
+    keys.forEach(
+        it -> table.row(it.field(), it.messages(), it.kinds(), it.isShown() ? "yes" : "no"));
     Suggested.LikelyKey best = keys.get(0);
-    String first = best.isShown() ? "" : "Install a file with `show " + best.field() + "`, and let some traffic pass. ";
-    return table + "\n\n" + Text.safe(first + "Then run: causeline rules suggest --key " + best.field());
+    String first =
+        best.isShown()
+            ? ""
+            : "Install a file with `show " + best.field() + "`, and let some traffic pass. ";
+    return table
+        + "\n\n"
+        + Text.safe(first + "Then run: causeline rules suggest --key " + best.field());
   }
 
   private static String file(Suggested found) {
@@ -71,13 +81,18 @@ final class RulesSuggestCommand implements Callable<Integer> {
     file.append('\n').append(Text.safeLines(found.declarations()).strip()).append('\n');
     for (Suggested.Proposal proposal : found.proposals()) {
       file.append('\n');
-      String evidence = proposal.evidence().stream().map(Text::safe).collect(Collectors.joining("\n"));
+      String evidence =
+          proposal.evidence().stream().map(Text::safe).collect(Collectors.joining("\n"));
       file.append(comment(proposal.kind() + ". " + evidence));
       Report example = proposal.example();
       if (example != null) {
         String label = example.hangsOn() == null ? "VIOLATION" : "SUSPECT";
         boolean isRace = proposal.kind() == Suggested.Kind.RACE;
-        file.append(comment(isRace ? "\n" + ReportText.of(label, example) : Text.safe(label + ": " + example.summary())));
+        file.append(
+            comment(
+                isRace
+                    ? "\n" + ReportText.of(label, example)
+                    : Text.safe(label + ": " + example.summary())));
       }
       file.append(Text.safeLines(proposal.text()).strip()).append('\n');
     }
@@ -85,6 +100,8 @@ final class RulesSuggestCommand implements Callable<Integer> {
   }
 
   private static String comment(String text) {
-    return text.lines().map(line -> ("# " + line).stripTrailing() + "\n").collect(Collectors.joining());
+    return text.lines()
+        .map(line -> ("# " + line).stripTrailing() + "\n")
+        .collect(Collectors.joining());
   }
 }

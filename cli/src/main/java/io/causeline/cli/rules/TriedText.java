@@ -4,7 +4,6 @@ import static io.causeline.cli.rules.PeriodOptions.seconds;
 
 import io.causeline.cli.reports.ReportText;
 import io.causeline.cli.terminal.Text;
-import io.causeline.report.RuleCounts;
 import io.causeline.report.study.Tried;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +75,8 @@ final class TriedText {
                   seconds(group.first()),
                   group.example() == null ? "" : ", such as: " + group.example().summary()));
     }
-    if (rule.groups().stream().mapToLong(Tried.Group::count).sum() < rule.counts().violated() && rule.violations().stream().anyMatch(it -> it.group() == null)) {
+    if (rule.groups().stream().mapToLong(Tried.Group::count).sum() < rule.counts().violated()
+        && rule.violations().stream().anyMatch(it -> it.group() == null)) {
       lines.add("the later violations were counted, and not grouped");
     }
     rule.gaps().stream()

@@ -1,10 +1,9 @@
 package io.causeline.engine.host;
 
-import java.util.function.BiPredicate;
-
 import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;

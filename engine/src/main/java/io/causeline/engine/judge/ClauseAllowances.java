@@ -1,7 +1,5 @@
 package io.causeline.engine.judge;
 
-import java.util.function.BiPredicate;
-
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
@@ -13,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 

@@ -1,32 +1,32 @@
 package io.causeline.engine.map;
 
-import java.util.ArrayList;
-import io.causeline.wire.ByteWriter;
-import java.util.Comparator;
-import io.causeline.engine.protocol.CrossingRecord;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
 import io.causeline.engine.past.Keepers;
-import java.util.List;
-import java.util.Map;
-import io.causeline.report.study.Mapped;
-import io.causeline.wire.Mark;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.causeline.engine.past.PastRecords;
 import io.causeline.engine.past.RecentRecords;
-import io.causeline.wire.RecordKind;
-import io.causeline.engine.slice.link.Records;
-import java.util.Set;
-import io.causeline.wire.Slices;
-import io.causeline.rules.classes.Spelling;
 import io.causeline.engine.past.Spot;
-import io.causeline.wire.Stamp;
-import java.util.stream.Stream;
-import io.causeline.report.Times;
-import io.causeline.wire.Transport;
-import java.util.TreeSet;
 import io.causeline.engine.past.Window;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.slice.link.Records;
+import io.causeline.report.Times;
+import io.causeline.report.study.Mapped;
+import io.causeline.rules.classes.Spelling;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Transport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one {@link Mapped}. One thread uses it, and waits. */
 public final class Mapping {
@@ -73,7 +73,8 @@ public final class Mapping {
       long from = Slices.firstMicro(first + slices * part / PARTS);
       long end = Slices.firstMicro(first + slices * (part + 1) / PARTS);
       if (from < end) {
-        long length = recent.read(new Window(from, end - 1), RECORDS_A_PART, this::count) + 1 - from;
+        long length =
+            recent.read(new Window(from, end - 1), RECORDS_A_PART, this::count) + 1 - from;
         read += length;
         Stream.concat(tallies.values().stream(), Stream.of(starts))
             .forEach(tally -> scale(tally, (double) (end - from) / (double) length));
@@ -150,7 +151,9 @@ public final class Mapping {
       long earlier = causeOf(at);
       Spot cause = recent.find(earlier, at);
       if (cause == null) {
-        return earlier != Stamp.NONE ? UNKNOWN : at.type().role.isFrameworks() ? "(framework)" : OUTSIDE;
+        return earlier != Stamp.NONE
+            ? UNKNOWN
+            : at.type().role.isFrameworks() ? "(framework)" : OUTSIDE;
       }
       at = cause;
     }
@@ -165,7 +168,10 @@ public final class Mapping {
       found = Objects.equals(start, at.received()) ? at.clock() : found;
       Spot cause = recent.find(causeOf(at), at);
       // A join has two causes, and one from outside says nothing of what it goes on with.
-      at = cause == null && at.type().kind == RecordKind.JOIN ? recent.find(at.previous(), at) : cause;
+      at =
+          cause == null && at.type().kind == RecordKind.JOIN
+              ? recent.find(at.previous(), at)
+              : cause;
     }
     return found;
   }
@@ -175,7 +181,8 @@ public final class Mapping {
   }
 
   private static Transport transportOf(Spot crossing) {
-    return new CrossingRecord(crossing.records().vertex(crossing.position(), new ByteWriter())).transport;
+    return new CrossingRecord(crossing.records().vertex(crossing.position(), new ByteWriter()))
+        .transport;
   }
 
   private static String nameOf(Transport transport) {
@@ -207,7 +214,11 @@ public final class Mapping {
                     it.getValue().hop.quantile(0.5),
                     it.getValue().hop.quantile(0.99),
                     it.getValue().sinceStart.quantile(0.5)))
-        .sorted(order.thenComparing(Mapped.Edge::from).thenComparing(Mapped.Edge::message).thenComparing(Mapped.Edge::to))
+        .sorted(
+            order
+                .thenComparing(Mapped.Edge::from)
+                .thenComparing(Mapped.Edge::message)
+                .thenComparing(Mapped.Edge::to))
         .toList();
   }
 

@@ -1,8 +1,8 @@
 package io.causeline.engine.map;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.jspecify.annotations.Nullable;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** A fair sample of many lengths of time. */
 final class TimeSample {

@@ -1,18 +1,17 @@
 package io.causeline.engine.past;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.Iterator;
-import io.causeline.report.NodeState;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.causeline.engine.host.Situation;
-
 import io.causeline.engine.protocol.CopiesGiven;
 import io.causeline.engine.protocol.CopiesWanted;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Span;
+import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches slices from whichever monitors keep them. Any thread may use it. */
 public final class PastRecords {

@@ -1,24 +1,23 @@
 package io.causeline.engine.past;
 
-import java.util.stream.Stream;
-
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import io.causeline.engine.slice.link.Decoder;
-import java.util.concurrent.Executor;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.List;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.causeline.engine.pieces.Piece;
-import io.causeline.engine.slice.link.PieceTable;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.slice.link.Decoder;
+import io.causeline.engine.slice.link.PieceTable;
 import io.causeline.engine.slice.link.Records;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes slices in order, and keeps the latest so that a record's causes can be looked up. */
 public final class RecentRecords {
@@ -49,15 +48,16 @@ public final class RecentRecords {
   }
 
   /**
-   * Passes on each slice of a window, once the later ones are here that may hold its causes.
-   * It stops after about {@code recordsMost}, and returns the time that it has read to.
+   * Passes on each slice of a window, once the later ones are here that may hold its causes. It
+   * stops after about {@code recordsMost}, and returns the time that it has read to.
    */
   public long read(Window window, long recordsMost, Consumer<Records> each) {
     long enough = recordsRead + recordsMost;
     long reached = window.to();
-    
+
     reading:
-    for (Stretch stretch : source.inTurn(Slices.of(window.from()), Slices.of(window.to()), fetching)) {
+    for (Stretch stretch :
+        source.inTurn(Slices.of(window.from()), Slices.of(window.to()), fetching)) {
       lacksSome |= !stretch.isWhole() && stretch.first > Slices.of(window.from());
       for (var slice : stretch.pieces().entrySet()) {
         keepers.awaitTurn();
@@ -138,7 +138,9 @@ public final class RecentRecords {
       records = atOrBefore.getValue();
       position = records.table.position(id);
     }
-    return position == PieceTable.ELSEWHERE || !records.has(position) ? null : new Spot(records, position);
+    return position == PieceTable.ELSEWHERE || !records.has(position)
+        ? null
+        : new Spot(records, position);
   }
 
   public long recordsRead() {

@@ -1,11 +1,11 @@
 package io.causeline.engine.past;
 
-import io.causeline.wire.EventKind;
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.slice.link.Records;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import org.jspecify.annotations.Nullable;
 
 /** One decoded record. It is valid for as long as its {@link RecentRecords} hold it. */
 public record Spot(Records records, int position) {

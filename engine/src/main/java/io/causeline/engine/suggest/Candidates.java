@@ -1,11 +1,10 @@
 package io.causeline.engine.suggest;
 
+import io.causeline.report.study.Suggested.Kind;
 import java.util.ArrayList;
-import java.util.function.BinaryOperator;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -15,9 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
-import io.causeline.report.study.Suggested.Kind;
 
 /** Picks the pairs that are worth a rule, the best first, and drops what others imply. */
 final class Candidates {
@@ -49,7 +48,9 @@ final class Candidates {
     for (Happening trigger : table.happenings) {
       betweenSteps.run();
       for (Happening other : table.happenings) {
-        boolean overlap = trigger.ofAnybody().equals(other.ofAnybody()) && (trigger.kind() == null || other.kind() == null);
+        boolean overlap =
+            trigger.ofAnybody().equals(other.ofAnybody())
+                && (trigger.kind() == null || other.kind() == null);
         if (trigger.kind() != null && !trigger.equals(other) && !overlap) {
           compare(trigger, other);
         }
@@ -66,7 +67,9 @@ final class Candidates {
       long patience = table.microsMined / 2;
       Pair after = table.lookingAhead(trigger, other, patience);
       // An answer that takes much of the time that was read may often take longer still.
-      if (isUsual(after) && after.longestMicros < patience / 2 && after.share(after.caused) >= NEARLY_ALL) {
+      if (isUsual(after)
+          && after.longestMicros < patience / 2
+          && after.share(after.caused) >= NEARLY_ALL) {
         ahead.add(after);
       }
     }
@@ -82,17 +85,23 @@ final class Candidates {
         Stream.concat(back.stream(), ahead.stream())
             .filter(it -> it.ordered < it.triggers && it.share(it.ordered) >= NEARLY_ALL)
             .toList();
-    List<Pair> races = cover(rarelyBroken.stream().filter(it -> 2 * it.racing() >= it.triggers - it.ordered));
+    List<Pair> races =
+        cover(rarelyBroken.stream().filter(it -> 2 * it.racing() >= it.triggers - it.ordered));
     races.addAll(usualRaces());
-    List<Pair> exceptions = cover(rarelyBroken.stream().filter(it -> 2 * it.reversed >= it.triggers - it.ordered));
+    List<Pair> exceptions =
+        cover(rarelyBroken.stream().filter(it -> 2 * it.reversed >= it.triggers - it.ordered));
     exceptions.addAll(cover(rarelyBroken.stream().filter(it -> it.share(it.ordered) >= 0.98)));
     Map<Kind, List<Candidate>> all = new EnumMap<>(Kind.class);
     Map.of(Kind.RACE, races, Kind.EXCEPTION, exceptions, Kind.ALWAYS, always())
-        .forEach((kind, pairs) -> all.put(kind, pairs.stream().map(it -> new Candidate(it, kind)).toList()));
+        .forEach(
+            (kind, pairs) ->
+                all.put(kind, pairs.stream().map(it -> new Candidate(it, kind)).toList()));
     return all;
   }
 
-  /** One fault breaks many pairs. This takes the closest for each, the most frequent fault first. */
+  /**
+   * One fault breaks many pairs. This takes the closest for each, the most frequent fault first.
+   */
   private List<Pair> cover(Stream<Pair> pairs) {
     List<Pair> left = pairs.collect(Collectors.toCollection(ArrayList::new));
     List<Pair> chosen = new ArrayList<>();
@@ -104,7 +113,9 @@ final class Candidates {
       Optional<Pair> best =
           left.stream()
               .filter(it -> news.getOrDefault(it, 0) >= NEARLY_ALL * most)
-              .min(Comparator.comparingDouble(Pair::meanDistance).thenComparing(it -> it.other.kind() == null));
+              .min(
+                  Comparator.comparingDouble(Pair::meanDistance)
+                      .thenComparing(it -> it.other.kind() == null));
       if (best.isEmpty()) {
         return chosen;
       }
@@ -125,10 +136,12 @@ final class Candidates {
         back.stream()
             .filter(it -> it.share(it.ordered) < NEARLY_ALL && it.share(it.forked) > 1 - NEARLY_ALL)
             .filter(it -> it.other.kind() != null)
-            .collect(Collectors.groupingBy(it -> it.other, LinkedHashMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(it -> it.other, LinkedHashMap::new, Collectors.toList()));
     List<Pair> races =
         byEarlier.entrySet().stream()
-            .filter(it -> byEarlier.keySet().stream().noneMatch(later -> causes(it.getKey(), later)))
+            .filter(
+                it -> byEarlier.keySet().stream().noneMatch(later -> causes(it.getKey(), later)))
             .map(it -> lastOfFirstBranch(it.getValue()))
             .sorted(Comparator.comparingInt(it -> -it.racing()))
             .toList();
@@ -170,7 +183,9 @@ final class Candidates {
                 it ->
                     table.happenings.stream()
                         .filter(between -> between.kind() != null)
-                        .noneMatch(between -> precedes(it.other, between) && precedes(between, it.trigger)))
+                        .noneMatch(
+                            between ->
+                                precedes(it.other, between) && precedes(between, it.trigger)))
             .toList();
     Collection<Pair> answered =
         ahead.stream()
@@ -185,7 +200,13 @@ final class Candidates {
     // Of the answers that one event leads to, the last implies the others.
     Collection<Pair> last =
         answered.stream()
-            .filter(it -> answered.stream().noneMatch(later -> later.trigger.equals(it.trigger) && precedes(it.other, later.other)))
+            .filter(
+                it ->
+                    answered.stream()
+                        .noneMatch(
+                            later ->
+                                later.trigger.equals(it.trigger)
+                                    && precedes(it.other, later.other)))
             .toList();
     Comparator<Pair> bySupport = Comparator.comparingInt(it -> -it.triggers);
     return Stream.of(

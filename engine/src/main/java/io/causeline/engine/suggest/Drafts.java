@@ -1,25 +1,26 @@
 package io.causeline.engine.suggest;
 
-import java.util.ArrayList;
-import io.causeline.wire.CapturePlan;
-import java.util.stream.Collectors;
+import io.causeline.engine.host.Timing;
 import io.causeline.rules.Durations;
 import io.causeline.rules.Explanation;
-import java.util.HashSet;
 import io.causeline.rules.Hashing;
+import io.causeline.rules.RuleSet;
+import io.causeline.wire.CapturePlan;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import io.causeline.rules.RuleSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import io.causeline.engine.host.Timing;
+import java.util.stream.Collectors;
 
 /** Writes candidates as rules. */
 final class Drafts {
   /** A window is this many times the longest time that was seen, and then the next of these. */
   private static final int MARGIN = 5;
 
-  private static final List<String> WINDOWS = List.of("10s", "30s", "1m", "5m", "10m", "1h", "6h", "24h", "7d");
+  private static final List<String> WINDOWS =
+      List.of("10s", "30s", "1m", "5m", "10m", "1h", "6h", "24h", "7d");
 
   /** For a time that may well be longer than the reading could show. */
   private static final long UNSEEN_MICROS = TimeUnit.MINUTES.toMicros(10);
@@ -46,8 +47,12 @@ final class Drafts {
         .forEach(it -> lines.add("hash field " + it));
     for (CapturePlan.Kind kind : installed.kinds()) {
       if (hashing.hidesIdOf(kind.name())) {
-        String pattern = kind.by() == CapturePlan.By.CLASS ? kind.pattern() : quoted(kind.pattern());
-        lines.add("actor %s = %s %s".formatted(quoted(kind.name()), kind.by().name().toLowerCase(Locale.ROOT), pattern));
+        String pattern =
+            kind.by() == CapturePlan.By.CLASS ? kind.pattern() : quoted(kind.pattern());
+        lines.add(
+            "actor %s = %s %s"
+                .formatted(
+                    quoted(kind.name()), kind.by().name().toLowerCase(Locale.ROOT), pattern));
       }
     }
     hashing.actorKinds().forEach(kind -> lines.add("hash actor " + quoted(kind)));
@@ -111,7 +116,8 @@ final class Drafts {
   }
 
   private String window(Pair pair) {
-    boolean mayBeLonger = pair.looksBack && pair.longestMicros > Math.max(Timing.RETRY, table.microsMined / MARGIN);
+    boolean mayBeLonger =
+        pair.looksBack && pair.longestMicros > Math.max(Timing.RETRY, table.microsMined / MARGIN);
     long wanted = Math.max(MARGIN * pair.longestMicros, mayBeLonger ? UNSEEN_MICROS : 0);
     return WINDOWS.stream()
         .filter(it -> Durations.micros(it) >= wanted)

@@ -1,14 +1,14 @@
 package io.causeline.engine.suggest;
 
 import java.util.ArrayList;
-import java.util.function.BinaryOperator;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The first events of one key, in the order of their clocks. Sets of them are bits of a long. */
 final class Flow {
@@ -51,7 +51,11 @@ final class Flow {
     Map<Integer, Set<Stop>> best = new HashMap<>(Map.of(first, Set.of()));
     Comparator<Set<Stop>> byCost =
         Comparator.comparingLong(
-            stops -> stops.stream().filter(it -> !known.contains(it)).mapToLong(it -> it.isKeyed() ? 1 : 100).sum());
+            stops ->
+                stops.stream()
+                    .filter(it -> !known.contains(it))
+                    .mapToLong(it -> it.isKeyed() ? 1 : 100)
+                    .sum());
     for (int at = first + 1; at <= last; at++) {
       Event event = get(at);
       boolean isOwn = event.actor == get(first).actor || event.actor == get(last).actor;

@@ -1,38 +1,37 @@
 package io.causeline.engine.suggest;
 
-import java.util.PriorityQueue;
-import java.util.Queue;
-import io.causeline.wire.Slices;
-
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.causeline.engine.past.RecentRecords;
+import io.causeline.engine.past.Spot;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.slice.link.Records;
 import io.causeline.wire.ByteWriter;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.causeline.wire.EventKind;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.HashMap;
-import java.util.stream.IntStream;
 import io.causeline.wire.Keys;
-import java.util.List;
+import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import io.causeline.wire.Mark;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.causeline.engine.past.RecentRecords;
-import io.causeline.wire.RecordKind;
-import io.causeline.engine.plan.RecordType;
-import io.causeline.engine.slice.link.Records;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
-import io.causeline.engine.past.Spot;
-import io.causeline.wire.Stamp;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.causeline.wire.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a sample of flows from decoded slices. It follows only the paths that stay within a flow,
@@ -83,11 +82,13 @@ final class FlowReader {
   /** Call it once all slices have been read. */
   List<Flow> flows() {
     addThrough(Long.MAX_VALUE);
-    return flows.values().stream().sorted(Comparator.comparingLong(it -> it.get(0).clock())).toList();
+    return flows.values().stream()
+        .sorted(Comparator.comparingLong(it -> it.get(0).clock()))
+        .toList();
   }
 
   void read(Records slice) {
-    
+
     for (int position = 0; position < slice.table.size(); position++) {
       long key = slice.has(position) ? keyOf(slice, position) : NO_KEY;
       if (key != NO_KEY && isSampled(key)) {
@@ -131,7 +132,9 @@ final class FlowReader {
     RecordType type = spot.type();
     String kind = spot.isOfActor() ? type.role.kind() : null;
     String message =
-        type.event() == EventKind.PERSIST ? Objects.requireNonNull(type.shape).name() : spot.received();
+        type.event() == EventKind.PERSIST
+            ? Objects.requireNonNull(type.shape).name()
+            : spot.received();
     return message == null || type.role.lacksKind()
         ? null
         : once(new Happening(kind, Objects.requireNonNull(type.event()), message));
@@ -206,7 +209,10 @@ final class FlowReader {
         if (event.id() == spot.id()) {
           link(at, visit);
           return;
-        } else if (isInOrder && event.isInActorsOrder() && event.actor() == actor && event.clock() < spot.clock()) {
+        } else if (isInOrder
+            && event.isInActorsOrder()
+            && event.actor() == actor
+            && event.clock() < spot.clock()) {
           link(at, new Visit(spot, false, visit.stops));
           isInOrder = false;
         }
@@ -214,10 +220,14 @@ final class FlowReader {
       Stop stop = actor == endsActor ? null : stopOf(spot);
       Set<Stop> stops = visit.stops;
       if (stop != null && !stops.contains(stop)) {
-        stops = once(Stream.concat(stops.stream(), Stream.of(stop)).collect(Collectors.toUnmodifiableSet()));
+        stops =
+            once(
+                Stream.concat(stops.stream(), Stream.of(stop))
+                    .collect(Collectors.toUnmodifiableSet()));
       }
       RecordType type = spot.type();
-      boolean onlyOrders = type.kind == RecordKind.WAIT || type.kind == RecordKind.OVERRUN || type.hidesCauses();
+      boolean onlyOrders =
+          type.kind == RecordKind.WAIT || type.kind == RecordKind.OVERRUN || type.hidesCauses();
       if (type.readsResult() || !isInActorsOrder(spot) || stepsLeft-- > 0) {
         follow(spot.previous(), spot, visit.isCause && type.readsResult(), stops);
       }
@@ -231,7 +241,11 @@ final class FlowReader {
       }
       Spot spot = recent.find(id, from);
       if (spot == null) {
-        int known = IntStream.range(0, flow.events.size()).filter(at -> flow.get(at).id() == id).findAny().orElse(-1);
+        int known =
+            IntStream.range(0, flow.events.size())
+                .filter(at -> flow.get(at).id() == id)
+                .findAny()
+                .orElse(-1);
         if (known >= 0) {
           link(known, new Visit(from, isCause, stops));
         }
@@ -254,7 +268,10 @@ final class FlowReader {
       causes |= visit.isCause ? 1L << at | event.causes() : 0;
       if ((linked & 1L << at) == 0) {
         linked |= 1L << at;
-        Set<Stop> others = visit.stops.stream().filter(it -> !it.equals(event.stop())).collect(Collectors.toUnmodifiableSet());
+        Set<Stop> others =
+            visit.stops.stream()
+                .filter(it -> !it.equals(event.stop()))
+                .collect(Collectors.toUnmodifiableSet());
         edges.add(once(new Flow.Edge(at, others)));
       }
     }

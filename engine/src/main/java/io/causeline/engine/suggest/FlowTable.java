@@ -1,7 +1,6 @@
 package io.causeline.engine.suggest;
 
 import java.util.BitSet;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Whole flows, laid out so that any two kinds of event can be compared quickly. */
 final class FlowTable {
@@ -38,7 +38,8 @@ final class FlowTable {
             .flatMap(it -> it.events.stream())
             .collect(Collectors.groupingBy(Flow.Event::what, Collectors.counting()));
     Map<Happening, Long> kinds =
-        counts.keySet().stream().collect(Collectors.groupingBy(Happening::ofAnybody, Collectors.counting()));
+        counts.keySet().stream()
+            .collect(Collectors.groupingBy(Happening::ofAnybody, Collectors.counting()));
     Map<Happening, Long> named = new HashMap<>(counts);
     counts.forEach(
         (what, count) -> {
@@ -48,7 +49,9 @@ final class FlowTable {
         });
     happenings =
         named.keySet().stream()
-            .sorted(Comparator.comparing((Happening it) -> -named.getOrDefault(it, 0L)).thenComparing(Happening::pattern))
+            .sorted(
+                Comparator.comparing((Happening it) -> -named.getOrDefault(it, 0L))
+                    .thenComparing(Happening::pattern))
             .limit(HAPPENINGS_MOST)
             .toList();
     happenings.forEach(what -> sets.put(what, new long[flows.size()]));
@@ -79,7 +82,8 @@ final class FlowTable {
           .forEach(what -> firstAndAll.computeIfAbsent(what, unused -> new int[2])[1]++);
     }
     firstAndAll.values().removeIf(it -> it[0] < FIRST_NEARLY_ALWAYS * it[1]);
-    List<Flow> whole = all.stream().filter(it -> firstAndAll.containsKey(it.get(0).what())).toList();
+    List<Flow> whole =
+        all.stream().filter(it -> firstAndAll.containsKey(it.get(0).what())).toList();
     return whole.isEmpty() ? all : whole;
   }
 
@@ -107,8 +111,14 @@ final class FlowTable {
           pair.reversed += earlier == 0 && others[number] >>> at > 1 ? 1 : 0;
           pair.caused += (earlier & event.causes()) != 0 ? 1 : 0;
           boolean isRace = before == 0 && earlier != 0 && event.causes() != 0;
-          pair.forked += isRace && (flow.get(Flow.last(earlier)).after() & event.after()) != 0 ? 1 : 0;
-          count(pair, number, at, earlier == 0 ? -1 : Flow.last(before != 0 ? before : earlier), before != 0);
+          pair.forked +=
+              isRace && (flow.get(Flow.last(earlier)).after() & event.after()) != 0 ? 1 : 0;
+          count(
+              pair,
+              number,
+              at,
+              earlier == 0 ? -1 : Flow.last(before != 0 ? before : earlier),
+              before != 0);
         }
       }
     }
@@ -122,7 +132,9 @@ final class FlowTable {
     long[] others = setsOf(other);
     for (int number = 0; number < triggers.length; number++) {
       Flow flow = flows.get(number);
-      for (long left = triggers[number]; left != 0 && flow.events.size() < Flow.EVENTS_MOST; left &= left - 1) {
+      for (long left = triggers[number];
+          left != 0 && flow.events.size() < Flow.EVENTS_MOST;
+          left &= left - 1) {
         int at = Long.numberOfTrailingZeros(left);
         if (flow.get(at).clock() <= end - patience) {
           int answer = -1;
@@ -149,7 +161,9 @@ final class FlowTable {
       Flow flow = flows.get(number);
       pair.inTime++;
       pair.distance += Math.abs(trigger - other);
-      pair.longestMicros = Math.max(pair.longestMicros, Math.abs(flow.get(trigger).clock() - flow.get(other).clock()));
+      pair.longestMicros =
+          Math.max(
+              pair.longestMicros, Math.abs(flow.get(trigger).clock() - flow.get(other).clock()));
     }
   }
 
@@ -173,8 +187,10 @@ final class FlowTable {
         Flow flow = flows.get(number);
         Flow.Event event = flow.get(Long.numberOfTrailingZeros(own[number]));
         long[] causes = {event.causes()};
-        List<Long> actors = BitSet.valueOf(causes).stream().mapToObj(at -> flow.get(at).actor()).toList();
-        boolean comesBack = actors.contains(event.actor()) && actors.get(actors.size() - 1) != event.actor();
+        List<Long> actors =
+            BitSet.valueOf(causes).stream().mapToObj(at -> flow.get(at).actor()).toList();
+        boolean comesBack =
+            actors.contains(event.actor()) && actors.get(actors.size() - 1) != event.actor();
         answers += comesBack || event.stop() == null ? 1 : 0;
         all++;
       }
@@ -197,7 +213,11 @@ final class FlowTable {
       if (triggers[number] != 0 && others[number] != 0) {
         Flow flow = flows.get(number);
         int at = Long.numberOfTrailingZeros(triggers[number]);
-        long starts = flow.get(at).after() & (hasPaths ? others[number] : flow.get(Long.numberOfTrailingZeros(others[number])).after());
+        long starts =
+            flow.get(at).after()
+                & (hasPaths
+                    ? others[number]
+                    : flow.get(Long.numberOfTrailingZeros(others[number])).after());
         if (starts != 0) {
           int seen = ++paths;
           for (Stop stop : flow.stopsBetween(Flow.last(starts), at, usual)) {

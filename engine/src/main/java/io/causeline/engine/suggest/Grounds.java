@@ -1,17 +1,16 @@
 package io.causeline.engine.suggest;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
-import java.util.stream.Stream;
 import io.causeline.report.study.Suggested;
-import io.causeline.report.study.Tried;
-
 import io.causeline.report.study.Suggested.Kind;
+import io.causeline.report.study.Tried;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of one draft.
@@ -41,8 +40,12 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     }
     boolean isOfUse =
         switch (kind) {
-          case RACE -> all.violated() > 0 || (mined == null ? decided > 0 || !isRare : hasSuspect());
-          case EXCEPTION -> decided > 0 && (double) all.violated() <= EXCEPTIONS_MOST * (double) decided && (all.violated() > 0 || mined == null || hasSuspect());
+          case RACE ->
+              all.violated() > 0 || (mined == null ? decided > 0 || !isRare : hasSuspect());
+          case EXCEPTION ->
+              decided > 0
+                  && (double) all.violated() <= EXCEPTIONS_MOST * (double) decided
+                  && (all.violated() > 0 || mined == null || hasSuspect());
           case ALWAYS -> all.held() > all.unchecked();
         };
     return isOfUse
@@ -64,7 +67,9 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
   private @Nullable Report example() {
     return Stream.concat(
             trials().flatMap(it -> it.groups().stream()).map(Tried.Group::example),
-            trials().filter(it -> draft.candidate().kind() != Kind.ALWAYS).map(Tried.OfRule::suspect))
+            trials()
+                .filter(it -> draft.candidate().kind() != Kind.ALWAYS)
+                .map(Tried.OfRule::suspect))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
@@ -81,7 +86,8 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
               "%s was earlier on the clock than %s in %d of %d cases. In %d of them no path of the flow's own led from one to the other."
                   .formatted(other, trigger, pair.inTime, pair.triggers, pair.racing());
           case EXCEPTION -> order + " nearly always" + howBroken(pair) + ".";
-          case ALWAYS -> "%s, at most %d ms apart.".formatted(order, (pair.longestMicros + 999) / 1_000);
+          case ALWAYS ->
+              "%s, at most %d ms apart.".formatted(order, (pair.longestMicros + 999) / 1_000);
         });
     if (mined != null) {
       lines.add("Judged on the time that was mined: " + mined.inWords() + ".");
@@ -97,6 +103,8 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     return broken == 0
         ? ""
         : ", but not in %d of %d cases".formatted(broken, pair.triggers)
-            + (pair.reversed == 0 ? "" : ", of which " + pair.reversed + " had it the other way round");
+            + (pair.reversed == 0
+                ? ""
+                : ", of which " + pair.reversed + " had it the other way round");
   }
 }

@@ -1,20 +1,21 @@
 package io.causeline.engine.suggest;
 
+import io.causeline.report.study.Suggested;
+import io.causeline.wire.Sighting;
+import io.causeline.wire.TypeNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import io.causeline.wire.Sighting;
-import io.causeline.report.study.Suggested;
 import java.util.TreeMap;
-import io.causeline.wire.TypeNames;
 
 /** Finds the fields of the catalog that could tie a flow's messages together. */
 final class LikelyKeys {
   private static final int SHOWN_MOST = 10;
-  private static final Set<String> TYPES_OF_IDS = Set.of("string", "long", "int", "integer", "uuid", "bigint", "biginteger");
+  private static final Set<String> TYPES_OF_IDS =
+      Set.of("string", "long", "int", "integer", "uuid", "bigint", "biginteger");
 
   private LikelyKeys() {}
 
@@ -23,7 +24,10 @@ final class LikelyKeys {
     Map<String, List<Sighting>> byField = new TreeMap<>();
     for (Sighting seen : catalog) {
       seen.fields().stream()
-          .filter(it -> !TypeNames.isFrameworks(seen.type()) && TYPES_OF_IDS.contains(it.type().toLowerCase(Locale.ROOT)))
+          .filter(
+              it ->
+                  !TypeNames.isFrameworks(seen.type())
+                      && TYPES_OF_IDS.contains(it.type().toLowerCase(Locale.ROOT)))
           .forEach(it -> byField.computeIfAbsent(it.path(), unused -> new ArrayList<>()).add(seen));
     }
     return byField.entrySet().stream()
@@ -32,7 +36,12 @@ final class LikelyKeys {
                 new Suggested.LikelyKey(
                     it.getKey(),
                     (int) it.getValue().stream().map(Sighting::type).distinct().count(),
-                    (int) it.getValue().stream().map(Sighting::kind).filter(kind -> !kind.isEmpty()).distinct().count(),
+                    (int)
+                        it.getValue().stream()
+                            .map(Sighting::kind)
+                            .filter(kind -> !kind.isEmpty())
+                            .distinct()
+                            .count(),
                     shown.contains(it.getKey())))
         .filter(it -> it.messages() > 1)
         .sorted(Comparator.comparingInt(it -> -it.messages()))

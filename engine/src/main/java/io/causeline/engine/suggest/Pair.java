@@ -22,7 +22,10 @@ final class Pair {
   /** Those whose flow has such an event only on the wrong side. */
   int reversed;
 
-  /** Of those that only the clock puts in order: the trigger is not from outside, and the two have an earlier event in common. */
+  /**
+   * Of those that only the clock puts in order: the trigger is not from outside, and the two have
+   * an earlier event in common.
+   */
   int forked;
 
   /** Summed over those that are in time: how many events apart the two are. */

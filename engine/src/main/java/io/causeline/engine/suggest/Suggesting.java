@@ -1,33 +1,32 @@
 package io.causeline.engine.suggest;
 
-import java.util.ArrayList;
-import io.causeline.engine.story.BadQuery;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.function.Function;
-import java.util.HashSet;
 import io.causeline.engine.past.Keepers;
+import io.causeline.engine.past.PastRecords;
+import io.causeline.engine.past.RecentRecords;
+import io.causeline.engine.past.Window;
+import io.causeline.engine.story.BadQuery;
+import io.causeline.engine.trial.Recorded;
+import io.causeline.engine.trial.RuleTrial;
+import io.causeline.engine.trial.TrialRoom;
+import io.causeline.report.Times;
+import io.causeline.report.study.Suggested;
+import io.causeline.report.study.Suggested.Kind;
+import io.causeline.report.study.Suggested.Proposal;
+import io.causeline.report.study.Tried;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
+import io.causeline.rules.classes.Spelling;
+import io.causeline.wire.Slices;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.causeline.engine.past.PastRecords;
-import io.causeline.engine.past.RecentRecords;
-import io.causeline.engine.trial.Recorded;
-import io.causeline.rules.RuleException;
-import io.causeline.rules.RuleSet;
-import io.causeline.engine.trial.RuleTrial;
 import java.util.Set;
-import io.causeline.wire.Slices;
-import io.causeline.rules.classes.Spelling;
-import io.causeline.report.study.Suggested;
-import io.causeline.report.Times;
 import java.util.TreeSet;
-import io.causeline.engine.trial.TrialRoom;
-import io.causeline.report.study.Tried;
-import io.causeline.engine.past.Window;
-
-import io.causeline.report.study.Suggested.Kind;
-import io.causeline.report.study.Suggested.Proposal;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Makes one {@link Suggested}. One thread uses it, and waits. */
 public final class Suggesting {
@@ -65,12 +64,21 @@ public final class Suggesting {
     String hint = known.contains(field) ? "" : Spelling.hint(field, known);
     return new BadQuery(
         "the field '%s' is not recorded%s"
-            .formatted(field, hint.isEmpty() ? ". Install a file with `show " + field + "`, and let some traffic pass" : hint));
+            .formatted(
+                field,
+                hint.isEmpty()
+                    ? ". Install a file with `show " + field + "`, and let some traffic pass"
+                    : hint));
   }
 
   /** The answer where no key is given. */
   public static Suggested keys(Recorded recorded) {
-    return new Suggested(0, "", List.of(), LikelyKeys.in(recorded.catalog(), recorded.declared().shown()), List.of());
+    return new Suggested(
+        0,
+        "",
+        List.of(),
+        LikelyKeys.in(recorded.catalog(), recorded.declared().shown()),
+        List.of());
   }
 
   public Suggested run(Window asked) {
@@ -86,7 +94,9 @@ public final class Suggesting {
     List<Drafts.Draft> drafts = drafts(table);
     reading.flows.forEach(flow -> flow.events.clear());
 
-    notes.add("Mined from %d flows of %s, from %s to %s.".formatted(flows, field, Times.instant(mined.from()), Times.instant(mined.to())));
+    notes.add(
+        "Mined from %d flows of %s, from %s to %s."
+            .formatted(flows, field, Times.instant(mined.from()), Times.instant(mined.to())));
     if (flows < Candidates.TRIGGERS_LEAST) {
       notes.add("That is too few. Let more traffic pass, or read further back.");
     } else if (later.micros() <= 0) {
@@ -96,9 +106,13 @@ public final class Suggesting {
     Map<String, Tried.OfRule> onLater = judge(drafts, later, mined.micros());
     List<Proposal> proposals =
         drafts.stream()
-            .flatMap(it -> new Grounds(it, onMined.get(it.name()), onLater.get(it.name())).proposal().stream())
+            .flatMap(
+                it ->
+                    new Grounds(it, onMined.get(it.name()), onLater.get(it.name()))
+                        .proposal().stream())
             .toList();
-    return new Suggested(flows, declarations, best(proposals, Proposal::kind, limit), List.of(), notes);
+    return new Suggested(
+        flows, declarations, best(proposals, Proposal::kind, limit), List.of(), notes);
   }
 
   private Reading read(PastRecords source, Window window) {
@@ -114,7 +128,10 @@ public final class Suggesting {
   /** The start of the last third of the flows, if enough have ended by then. */
   private static long split(Reading reading) {
     List<Flow> flows = reading.flows;
-    long split = flows.size() < 3 * FLOWS_OF_A_PART_LEAST ? 0 : flows.get(flows.size() * 2 / 3).get(0).clock();
+    long split =
+        flows.size() < 3 * FLOWS_OF_A_PART_LEAST
+            ? 0
+            : flows.get(flows.size() * 2 / 3).get(0).clock();
     long end = Slices.firstMicro(Slices.of(split)) - 1;
     long ended = flows.stream().filter(it -> it.get(it.events.size() - 1).clock() <= end).count();
     return ended < FLOWS_OF_A_PART_LEAST ? reading.through : end;
@@ -123,7 +140,8 @@ public final class Suggesting {
   /** More are tried than are wanted, since the engine refutes some. */
   private List<Drafts.Draft> drafts(FlowTable table) {
     List<Candidates.Candidate> all =
-        new Candidates(table, keepers::awaitTurn).byKind().values().stream().flatMap(List::stream).toList();
+        new Candidates(table, keepers::awaitTurn)
+            .byKind().values().stream().flatMap(List::stream).toList();
     var drafts = new Drafts(field, table);
     return best(all, Candidates.Candidate::kind, limit + limit / 2 + 2).stream()
         .map(drafts::of)
@@ -152,11 +170,13 @@ public final class Suggesting {
     }
   }
 
-  private Map<String, Tried.OfRule> judge(List<Drafts.Draft> drafts, Window window, long marginMost) {
+  private Map<String, Tried.OfRule> judge(
+      List<Drafts.Draft> drafts, Window window, long marginMost) {
     if (drafts.isEmpty() || window.micros() <= 0) {
       return Map.of();
     }
-    var trial = new RuleTrial(compile(drafts).orElseThrow(), recorded, keepers, room).withFewChains();
+    var trial =
+        new RuleTrial(compile(drafts).orElseThrow(), recorded, keepers, room).withFewChains();
     return (marginMost == 0 ? trial.run(window) : trial.run(window, marginMost))
         .rules().stream().collect(Collectors.toMap(Tried.OfRule::rule, it -> it));
   }

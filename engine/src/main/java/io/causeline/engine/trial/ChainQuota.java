@@ -1,10 +1,10 @@
 package io.causeline.engine.trial;
 
-import java.util.function.BiPredicate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** Gives a chain to each rule's first few violations or suspects. Any thread may ask. */
 final class ChainQuota implements BiPredicate<String, String> {

@@ -1,7 +1,5 @@
 package io.causeline.engine.trial;
 
-import java.util.stream.Stream;
-
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.InstalledRule;
@@ -16,7 +14,6 @@ import io.causeline.engine.past.Window;
 import io.causeline.engine.trial.Recorded.Fit;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
-import io.causeline.report.NodeState;
 import io.causeline.report.Outage;
 import io.causeline.report.Times;
 import io.causeline.report.study.Tried;
@@ -31,9 +28,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges one file's rules on the records of one window. One thread uses it, and waits. */
 public final class RuleTrial {
@@ -108,7 +104,8 @@ public final class RuleTrial {
     long to = window.to();
     if (!fits.isEmpty()) {
       var names = new TriedNames(recorded, fits);
-      Engine engine = judge(fits, names, window, around(window, fits, marginMost).notBefore(earliest));
+      Engine engine =
+          judge(fits, names, window, around(window, fits, marginMost).notBefore(earliest));
       to = Math.min(to, Math.max(window.from(), findings.checkedThrough()));
       messages = engine.messages();
       for (Fit fit : fits) {
@@ -144,7 +141,7 @@ public final class RuleTrial {
     config.pastSlices = pieces::describe;
     var engine = new Engine(config);
     engine.install(edition(fits, window));
-    
+
     IntStream.range(0, Keys.PARTITIONS).forEach(partition -> engine.stored(partition, start));
     // An engine goes back to the first node's start by itself, if that is near.
     long firstJoin = PastRecords.firstJoin(situation);
@@ -153,8 +150,7 @@ public final class RuleTrial {
             firstJoin >= start - config.searchMicros / 4 ? Math.min(firstJoin, start) : start);
     long last =
         Math.max(
-            Slices.of(window.to()),
-            Math.min(Slices.of(read.to()), situation.lastWholeSlice()));
+            Slices.of(window.to()), Math.min(Slices.of(read.to()), situation.lastWholeSlice()));
 
     for (Stretch stretch : records.inTurn(first, last, room.executor())) {
       situation = keepers.situation();
@@ -176,7 +172,8 @@ public final class RuleTrial {
         } while (helpers.awaitAny());
         keepers.reached(time);
       }
-      if (findings.checkedThrough() > window.to() && fits.stream().allMatch(it -> openOf(it.rule().name(), engine) == 0)) {
+      if (findings.checkedThrough() > window.to()
+          && fits.stream().allMatch(it -> openOf(it.rule().name(), engine) == 0)) {
         break;
       }
       pieces.forgetBefore(
@@ -186,10 +183,6 @@ public final class RuleTrial {
     findings.finish();
     return engine;
   }
-
-  
-
-  
 
   /** Each rule is taken to have been installed as soon as agents recorded what it needs. */
   private RuleEdition edition(List<Fit> fits, Window window) {
@@ -217,7 +210,8 @@ public final class RuleTrial {
     }
     long reach = fits.stream().mapToLong(it -> it.rule().reachMicros()).max().orElse(0);
     return new Window(
-        window.from() - Math.min(lookBack, most) - SLACK, window.to() + Math.min(reach, most) + SLACK);
+        window.from() - Math.min(lookBack, most) - SLACK,
+        window.to() + Math.min(reach, most) + SLACK);
   }
 
   private static boolean needsUnwatchedRecords(Fit fit) {
@@ -286,7 +280,6 @@ public final class RuleTrial {
         violated,
         unchecked,
         openOf(rule, engine),
-        
         null,
         Times.instant(judged.from()),
         Times.instant(judged.to()),

@@ -1,7 +1,5 @@
 package io.causeline.engine.trial;
 
-import org.jspecify.annotations.Nullable;
-
 import io.causeline.engine.GrowingReports;
 import io.causeline.engine.past.Window;
 import io.causeline.report.Cause;
@@ -25,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a bounded summary of what a trial's engine finds. */
 final class TrialFindings {
@@ -181,10 +180,7 @@ final class TrialFindings {
 
   private static boolean hidesTriggers(Gap gap) {
     Cause cause = gap.cause();
-    return cause == null
-        || cause.compareTo(Cause.NEAR_LOSS) < 0
-        || cause == Cause.NEVER_RECORDED
-        ;
+    return cause == null || cause.compareTo(Cause.NEAR_LOSS) < 0 || cause == Cause.NEVER_RECORDED;
   }
 
   private static Tried.Unseen joined(Tried.Unseen one, Tried.Unseen other) {

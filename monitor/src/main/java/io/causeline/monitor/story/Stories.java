@@ -1,7 +1,5 @@
 package io.causeline.monitor.story;
 
-import java.util.concurrent.CompletionException;
-
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -33,6 +31,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;

@@ -1,15 +1,14 @@
 package io.causeline.monitor.study;
 
-import io.causeline.engine.map.Mapping;
-import io.causeline.engine.suggest.Suggesting;
-
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.map.Mapping;
 import io.causeline.engine.past.Keepers;
 import io.causeline.engine.past.Window;
 import io.causeline.engine.story.BadQuery;
+import io.causeline.engine.suggest.Suggesting;
 import io.causeline.engine.trial.Recorded;
 import io.causeline.engine.trial.RuleTrial;
 import io.causeline.engine.trial.TrialRoom;

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Study {
   Period period();
 
-  
-
   /** Gives a {@link Tried}. {@code name} is only for messages. */
   record OfRules(String name, String text, Period period) implements Study {}
 

@@ -1,10 +1,10 @@
 package io.causeline.report.study;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rules that the flows of one field suggest.

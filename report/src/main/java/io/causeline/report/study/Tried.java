@@ -1,15 +1,13 @@
 package io.causeline.report.study;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.stream.Stream;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +40,6 @@ public record Tried(
       @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long violated,
       @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long unchecked,
       @Nullable Long open,
-      
       @Nullable String cannotBeJudged,
       @Nullable Instant from,
       @Nullable Instant to,
@@ -54,7 +51,8 @@ public record Tried(
 
     public static OfRule unjudged(String rule, String why) {
       return new OfRule(
-          rule, null, null, null, null, null, why, null, null, List.of(), List.of(), List.of(), List.of(), null);
+          rule, null, null, null, null, null, why, null, null, List.of(), List.of(), List.of(),
+          List.of(), null);
     }
 
     /** It never says "0 violated", which would read as "held" of what is unchecked or unseen. */
@@ -63,21 +61,23 @@ public record Tried(
         return "cannot be judged: " + cannotBeJudged;
       }
       RuleCounts counts = counts();
-      
+
       String verdicts =
           Stream.of(
                   counts.held() + " held",
                   counts.violated() + " violated",
-                  counts.unchecked() + " unchecked" + (suspect == null ? "" : " (some look violated)"),
+                  counts.unchecked()
+                      + " unchecked"
+                      + (suspect == null ? "" : " (some look violated)"),
                   counts.open() + " still open")
               .filter(it -> !it.startsWith("0 "))
               .collect(Collectors.joining(", "));
-      return (counts.triggers() == 0 ? "no trigger" : counts.triggers() + (counts.triggers() == 1 ? " trigger" : " triggers"))
+      return (counts.triggers() == 0
+              ? "no trigger"
+              : counts.triggers() + (counts.triggers() == 1 ? " trigger" : " triggers"))
           + (gaps.stream().anyMatch(Unseen::hidesTriggers) ? " in what could be seen" : "")
           + (verdicts.isEmpty() ? "" : ": " + verdicts);
     }
-
-    
 
     /** All 0 if it cannot be judged. */
     public RuleCounts counts() {
