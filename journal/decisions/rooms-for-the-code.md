@@ -42,9 +42,9 @@ For the finds, each script's imports and file names were resolved before and aft
 | `ledger` | Nine layers, which its `package-info` lists. The root has only the interface and its values |
 
 We expected the ledger to need interfaces. Moving classes removed all but three links, and those were a constant, a comparator and two flags.
-About 440 more members became public. `ArchitectureTest` now refuses a circle in eight modules.
+About 440 more members became public. `ArchitectureTest` now refuses a circle in every module but the agent, and a package of over 45 files in any.
 
-**The agent and the recorder are still in circles, and no move can end that.** In the agent, 95 classes around `Frame`, `TracedActor` and `Completion` each lead to all the others, and in the recorder about 90 do.
-No division into packages of 45 files is then free of circles. The recorder's would fall with the cuts above. The agent's needs interfaces on every message's path, and was not tried.
+**The agent is still in circles, and no move can end that.** 95 classes around `Frame`, `TracedActor` and `Completion` each lead to all the others, so no division into packages of 45 files is free of circles.
+It needs interfaces on every message's path, which was not tried. The recorder had such a knot of about 90 classes, and is now in layers.
 
 The simulation is still among `monitor`'s tests. It reaches into package-private parts of `monitor`, `ledger` and `wire`, which a module of its own would have to open.

@@ -4,11 +4,18 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +29,9 @@ class ArchitectureTest {
           .withImportOption(
               file -> !file.contains("test-classes") && !file.contains("io/causeline/agent/"))
           .importPackages("io.causeline");
+
+  private static final List<String> PRODUCT =
+      List.of("wire report rules recorder agent engine replay ledger api monitor cli".split(" "));
 
   @Test
   void modulesDependOneWay() {
@@ -48,6 +58,20 @@ class ArchitectureTest {
         .should()
         .beFreeOfCycles()
         .check(CLASSES.that(resideInAnyPackage(modules(module))));
+  }
+
+  @Test
+  void noPackageHasOverFortyFiveFiles() throws IOException {
+    Map<Path, Long> sizes = new HashMap<>();
+    for (String module : PRODUCT) {
+      try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
+        files
+            .filter(file -> Files.isRegularFile(file) && !file.endsWith("package-info.java"))
+            .forEach(file -> sizes.merge(file.getParent(), 1L, Long::sum));
+      }
+    }
+
+    assertThat(sizes).isNotEmpty().allSatisfy((at, files) -> assertThat(files).isLessThan(46));
   }
 
   /** Slices' owners and keys' owners meet only in messages, and verdicts know of no monitor. */
