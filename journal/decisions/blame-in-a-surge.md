@@ -1,4 +1,4 @@
-# No clause is blamed for a surge
+# Blaming a clause in a surge
 
 ## The problem
 
@@ -17,11 +17,17 @@ Giving way is dear. Every partition takes a snapshot, and the whole backlog is j
 | Give way only from 8 s of lag | The other rules would lie under the overdue gap before it acts |
 | Scale a clause's share with the load | It has 200 units for each trigger already. A search costs more at a higher rate, since busy actors have more records in the same time |
 | Give way on trial, and pardon a clause if the lag grows all the same | By then the snapshots and the late pass are owed |
-| **Excuse all clauses when another cause is in sight** | |
+| Excuse all clauses when another cause is in sight | Built first. See below |
+| **Then excuse those that take under a third of the judging, while checking moves** | |
 
 `Surges` knows two causes: a takeover, and cells of three times the steady size of the last 20 s. Either counts for 30 s, and then while its backlog lasts, for up to three minutes.
 A clause that was giving way already goes on doing so. The limits on one trigger, on one turn and on the heap, and those for a flood of reports, hold as before.
 
-**Cost.** A rule that becomes the bottleneck only in a burst now delays the others, under the overdue gap, until that time is up.
+**The first form excused every clause, and stopped all checking.** In the next such run a simulator fell 4 s behind, so that hops took seconds. `paid-release` then had 94% of the questions and 65% of judging's time.
+The cursor stood for the whole three minutes, and went on at 6 to 8 million messages a second the moment that they were up. I had taken the cap for a safeguard, and tested no costly rule inside a surge.
+
+Now a clause gives way in a surge if it is over its share, its searches take a third of all judging, and checking is 7.5 s behind. And a surge explains nothing once checking has come under a second further in 7.5 s, which also covers a clause whose cost lies on the slices' owners.
+
+**Cost.** A rule that becomes the bottleneck in a burst gives way at 7.5 s and not at 2, so the others may lie under the overdue gap for a moment.
 
 Which of its two limits `paid-release` had passed was not recorded. Five monitors of 5 cores did not show it at 6 million messages a second, even without this change.

@@ -50,22 +50,16 @@ The price, while calm:
 - A monitor may pause for 800 ms before an agent leaves it, and not 1,000.
 - A clock is measured half as often. Its error grows by 0.1 ms, and a standstill of all monitors may pass for a slew if it is under 40 ms, not 20.
 
-The simulation has too few nodes to be calm. So we killed the leader and another monitor in a calm cluster at the reference load, on ten crowded cores. `verify` found all 3,492 violations reported in time, the latest after 6.6 s, and no gap.
-
 ## The compilers' threads
 
 All of them must exist from the start, [to be lowered](cold-monitors.md), and on 32 cores there were 15. The JVM wakes them all for each method that it queues. Four are what it picks for 8 to 15 cores.
 What that costs the cold start of a large monitor was not measured.
-
-JDK 17 also goes through all compiled code whenever a megabyte of it has been replaced, which takes 0.15 s. With `SweeperThreshold=10`, that thread's mean over ten monitors was 10 ns, against 22 in ten without.
-We first misread this as no gain, since one sweep still fell into the measured time. Monitors now have 20, and may keep some 50 MB of dead code.
 
 ## What did not work
 
 | Idea | Result |
 |---|---|
 | Take code that is never optimised out of the counting tier sooner, with thresholds of 0.01 and higher ones for the first tier | In two of five monitors: the ledger 138 and 137 against 136, and the optimiser 153 and 164 against 105 to 135 |
-| Thresholds of 0.004 for that code, the owners' turns included | The quick compiler 140 against 60, and nothing else moved |
-| Huge pages for `malloc`, in two arenas | Nothing moved |
 | A tenuring threshold of 1, and two collector threads | The collector 22 against 17 to 26 |
+| `SweeperThreshold=10`, so that JDK 17 goes through its compiled code less often | The sweeper 0 to 17, against 0 to 29 |
 | Heartbeats every 200 ms while calm | Not built. A slewed clock would move by more between two than the 30 ms that show a freeze |

@@ -39,3 +39,16 @@ I had thought of a move as cheap. In one profile, restoring the 24 partitions of
 
 In a cluster's first second a partition has no checkpoint yet. If it moved then, and its old owner's last heartbeat only said that it awaited it, the new owner began empty and called the counts inexact. It now waits for a monitor that awaits the partition too.
 Seeds 40 and 52 of the simulation showed it, once an extra waking had changed their dice.
+
+## Coming back, and who counts as idle
+
+| Seen | Cause | Now |
+|---|---|---|
+| On real machines, a monitor whose host took 70% of its cores went 33, 50, 100, 25, 0, 33, 83, 100, 0% within 70 s | A raised share takes seconds to arrive and to show in the load, so the next raise went by the old share's load | Beside busy monitors, one that has been slow gains two twelfths at a time, 4 s apart at least |
+| In the simulation, two at half speed drifted from 6 parts to 9, and once to 12 | A raise aimed at the others' load with no margin, and a lull was enough | It aims 10 points below them |
+| After two deaths, a saturated survivor went to 33% and then 0 | The other two only waited for it, and so passed for idle | They are idle only if they were also nearly so when checking was last in time |
+| After a restart of all five, two came 2 s after the rest and joined with a third of a share. Partitions then moved six times | A joiner was taken for colder than the rest | It joins in full if it has seen all the others start |
+| Two that slowed down 15 s after a start kept their shares for 15 s more (slow-after-takeover) | The 30 s after a regrouping were fixed | They end after 7.5 s of real work in time |
+
+Over nine simulated runs with two at half speed, the greatest lag was 4.0 to 6.2 s without the margin, and 3.7 to 5.7 s with it. The other changes have tests, and no measurement of their own.
+A partition still moves before its new owner has caught up.

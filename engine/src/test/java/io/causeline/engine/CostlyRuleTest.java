@@ -13,6 +13,7 @@ import io.causeline.rules.RuleException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,10 +41,13 @@ class CostlyRuleTest {
   private int shipments;
   private long backlogMicros;
   private long questions;
+  private long stopwatch;
+  private long microsPerReading;
 
   CostlyRuleTest() throws RuleException {
     var config = new EngineConfig(256 << 20);
     config.timeIsReal = true;
+    config.stopwatch = () -> stopwatch += microsPerReading;
     scene = new Scene(config, COSTLY + PAID);
     dock = scene.east.start("Dock", 1);
     yard = scene.west.start("Yard", 1);
@@ -66,6 +70,20 @@ class CostlyRuleTest {
 
     assertThat(scene.gaps()).isNotEmpty().allMatch(gap -> gap.rules().equals(List.of("costly")));
     assertThat(oldest).isLessThan(ofSeconds(6));
+    assertThat(scene.reports()).hasSize(shipments);
+  }
+
+  @Test
+  void givesWayAfterATakeoverTooIfItTakesMostOfTheTime() {
+    scene.checkpoint(true);
+    IntStream.range(0, 4).forEach(second -> scene.pass(ofSeconds(1)));
+    scene.restartMonitors();
+    microsPerReading = 100;
+
+    Duration oldest = run(20, 200);
+
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("its share"));
+    assertThat(oldest).isLessThan(ofSeconds(12));
     assertThat(scene.reports()).hasSize(shipments);
   }
 

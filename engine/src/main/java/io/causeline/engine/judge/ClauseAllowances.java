@@ -197,7 +197,8 @@ public final class ClauseAllowances {
   }
 
   /** As {@link Effort#review}, for each of these clauses. */
-  public void reviewEfforts(List<Check> checks, long now, long judged, long covered) {
+  public void reviewEfforts(
+      List<Check> checks, long now, long judged, long covered, boolean isSurge) {
     int costly = 0;
     boolean severalRules = false;
     for (Check check : checks) {
@@ -210,9 +211,9 @@ public final class ClauseAllowances {
     for (Check check : checks) {
       OfClause clause = of(check);
       if (severalRules) {
-        clause.effort.review(now, judged, covered, costly, busyCores);
+        clause.effort.review(now, judged, covered, costly, busyCores, isSurge);
         // A late pass pauses when time is short, so only the limit for one turn applies to it.
-        clause.lateEffort.review(now, now, now, costly, 1);
+        clause.lateEffort.review(now, now, now, costly, 1, false);
       } else {
         clause.effort.exempt();
         clause.lateEffort.exempt();

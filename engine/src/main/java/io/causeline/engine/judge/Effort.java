@@ -33,6 +33,9 @@ final class Effort {
   /** A clause that only takes much time gives way at this lag, since most such delays pass. */
   private static final long LAG_MAX = Timing.PROMISE * 35 / 100;
 
+  /** In a surge a clause gives way only if its searches take this part of all judging. */
+  private static final double PART_IN_A_SURGE = 1.0 / 3;
+
   /** A clause that has given way gets this much less of both. */
   private static final int CUT = 6;
 
@@ -163,8 +166,9 @@ final class Effort {
    * @param covered how far they have all vouched, which in a replay is further
    * @param costly how many of the monitor's clauses are
    * @param busyCores how many cores all judging has lately taken
+   * @param isSurge whether a burst or a takeover would make the monitor late without this clause
    */
-  void review(long now, long judged, long covered, int costly, double busyCores) {
+  void review(long now, long judged, long covered, int costly, double busyCores, boolean isSurge) {
     double ofOthers = busyCores - (double) micros / REMEMBERED_MICROS;
     threads = Math.max(1, ofOthers / BUSY_CORES_A_SHARE);
     boolean gaveWay = mustNotAsk() || mustNotJudge();
@@ -184,6 +188,8 @@ final class Effort {
     isShortOfTime =
         isSuspected() ? now - covered > lagMax * 3 / 4 : now - covered > lagMax && losesGround;
     isShortOfTime &= isSuspected() || isOver(1);
+    boolean takesMuch = busyCores - ofOthers > PART_IN_A_SURGE * busyCores;
+    isShortOfTime &= !isSurge || (takesMuch && now - covered > Timing.OVERLOADED);
   }
 
   /**

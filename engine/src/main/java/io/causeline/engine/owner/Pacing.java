@@ -131,15 +131,12 @@ final class Pacing {
         present - taken < Timing.WELL_IN_TIME
             && lag < SEARCHES_LAG_MAX
             && now - gaveWayAt > Timing.PROMISE;
-    boolean isSurge = surges.explainsLateness(hasBacklog, now);
-    // No clause is to blame for waiting until slices are linked, or for a delay by late checking
-    // or a surge.
+    boolean isSurge =
+        surges.explainsLateness(hasBacklog, done, now) && now - gaveWayAt >= Timing.PROMISE;
+    // No clause is to blame for waiting until slices are linked, or for a delay by late checking.
     boolean blamesClauses =
-        judgingIsSlow
-            && !keepsPace
-            && now - checkedLateAt > Timing.AGENT_RESENDS
-            && (!isSurge || now - gaveWayAt < Timing.PROMISE);
-    limits.reviewEfforts(plan.checks(), now, done, blamesClauses ? covered : now);
+        judgingIsSlow && !keepsPace && now - checkedLateAt > Timing.AGENT_RESENDS;
+    limits.reviewEfforts(plan.checks(), now, done, blamesClauses ? covered : now, isSurge);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;
     reviewSpareTime(all, now, present - allStored);

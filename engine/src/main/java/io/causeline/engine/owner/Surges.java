@@ -5,7 +5,7 @@ import io.causeline.wire.Slices;
 
 /**
  * Tells whether a monitor is late for a burst of traffic or a takeover. Both make every search
- * slow, so no clause is to blame. One that gave way would also have the whole backlog judged twice.
+ * slow, so a clause is blamed less readily. One that gives way has the whole backlog judged twice.
  * See journal/decisions/blame-in-a-surge.md.
  */
 final class Surges {
@@ -14,6 +14,9 @@ final class Surges {
 
   /** A backlog that is older than this may be a clause's doing after all. */
   private static final long BACKLOG_MICROS_MAX = 18 * Timing.PROMISE;
+
+  /** A surge slows checking. If a second of it takes longer than this, something has stopped it. */
+  private static final long STANDSTILL_MICROS = Timing.OVERLOADED;
 
   private static final int BURST_FACTOR = 3;
 
@@ -33,6 +36,8 @@ final class Surges {
 
   private long surgeAt = Long.MIN_VALUE / 2;
   private boolean backlogLasts;
+  private long judgedThen;
+  private long movedAt;
 
   void tookOver(long now) {
     surgeAt = now;
@@ -59,10 +64,15 @@ final class Surges {
     }
   }
 
-  /** Call it before each turn. */
-  boolean explainsLateness(boolean hasBacklog, long now) {
+  /** Call it before each turn, with the time that all partitions have been judged through. */
+  boolean explainsLateness(boolean hasBacklog, long judged, long now) {
+    // Only a takeover sets it back.
+    if (Math.abs(judged - judgedThen) >= Timing.RETRY) {
+      judgedThen = judged;
+      movedAt = now;
+    }
     boolean isRecent = now - surgeAt <= SURGE_MICROS;
     backlogLasts = hasBacklog && (isRecent || backlogLasts) && now - surgeAt < BACKLOG_MICROS_MAX;
-    return isRecent || backlogLasts;
+    return (isRecent || backlogLasts) && now - movedAt < STANDSTILL_MICROS;
   }
 }

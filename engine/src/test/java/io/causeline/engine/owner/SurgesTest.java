@@ -9,6 +9,7 @@ class SurgesTest {
   private final Surges surges = new Surges();
   private long slice = 1_000_050;
   private boolean hasBacklog;
+  private boolean standsStill;
 
   @Test
   void aBurstExplainsLatenessUntilItsBacklogIsGone() {
@@ -30,6 +31,15 @@ class SurgesTest {
   }
 
   @Test
+  void aStandstillIsNotExplained() {
+    secondsExplained(40, 5_000);
+    secondsExplained(2, 50_000);
+    hasBacklog = true;
+    standsStill = true;
+    assertThat(secondsExplained(20, 50_000)).isEqualTo(7);
+  }
+
+  @Test
   void neitherTheStartOfALoadNorARiseFromNextToNothingIsABurst() {
     assertThat(secondsExplained(40, 500)).isZero();
     assertThat(secondsExplained(60, 50_000)).isZero();
@@ -40,7 +50,8 @@ class SurgesTest {
     for (int at = 1; at <= 10 * seconds; at++) {
       long now = Slices.firstMicro(++slice);
       surges.takes(slice, bytes, now);
-      explained += surges.explainsLateness(hasBacklog, now) && at % 10 == 0 ? 1 : 0;
+      explained +=
+          surges.explainsLateness(hasBacklog, standsStill ? 0 : now, now) && at % 10 == 0 ? 1 : 0;
     }
     return explained;
   }
