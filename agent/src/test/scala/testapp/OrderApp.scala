@@ -26,6 +26,7 @@ object OrderApp {
     new StashScenes(shared).playAll()
     new RouterScenes(shared).playAll()
     if (!Scene.skips("persistence")) new RetentionScenes(shared).playAll()
+    if (!Scene.skips("persistence")) new WriteScenes(shared).playAll()
     new AbsenceScenes(shared).playAll()
     new RefusalScenes(shared).playAll()
     new PoolScenes(shared).playAll()

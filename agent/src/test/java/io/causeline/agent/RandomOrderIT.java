@@ -74,11 +74,7 @@ class RandomOrderIT {
 
   @Test
   void everySendHasThePastThatItsProgramWorkedOut() throws Exception {
-    List<Failure> failures = new ArrayList<>();
-    for (int done = 0; done < PROGRAMS; done += PROGRAMS_PER_JVM) {
-      failures.addAll(run(App.AGENT, FIRST + done, Math.min(PROGRAMS_PER_JVM, PROGRAMS - done)));
-    }
-    failures.sort(Comparator.comparing(failure -> failure.listing().size()));
+    List<Failure> failures = shortestFirst(App.AGENT);
     assertThat(failures.stream().limit(FAILURES_SHOWN).toList())
         .as("the shortest of %d programs that failed", failures.size())
         .isEmpty();
@@ -104,12 +100,19 @@ class RandomOrderIT {
   @ParameterizedTest(name = "{0}")
   @MethodSource("completionHooks")
   void withoutOneHookAPastMayOnlyBecomeUnknown(String hook, @TempDir Path folder) throws Exception {
-    List<Failure> failures =
-        new ArrayList<>(run(AgentWithoutHook.make(hook, folder), FIRST, PROGRAMS));
-    failures.sort(Comparator.comparing(failure -> failure.listing().size()));
+    List<Failure> failures = shortestFirst(AgentWithoutHook.make(hook, folder));
     assertThat(failures.stream().limit(FAILURES_SHOWN).toList())
         .as("the shortest of %d programs that failed without %s", failures.size(), hook)
         .isEmpty();
+  }
+
+  private static List<Failure> shortestFirst(Path agent) throws Exception {
+    List<Failure> failures = new ArrayList<>();
+    for (int done = 0; done < PROGRAMS; done += PROGRAMS_PER_JVM) {
+      failures.addAll(run(agent, FIRST + done, Math.min(PROGRAMS_PER_JVM, PROGRAMS - done)));
+    }
+    failures.sort(Comparator.comparing(failure -> failure.listing().size()));
+    return failures;
   }
 
   private static List<Failure> run(Path agent, int first, int count) throws Exception {

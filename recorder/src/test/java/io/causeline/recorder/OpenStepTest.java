@@ -101,7 +101,7 @@ class OpenStepTest {
     private final int percent;
     private final MemoryNode node;
     private final Recorder recorder;
-    private long micros = 5_000_000;
+    private long micros = 50_000_000;
     private long stampId = Stamp.UNKNOWN;
     private long stampBits;
     private boolean isShort;
@@ -152,7 +152,7 @@ class OpenStepTest {
       }
       if (random.nextInt(4) == 0) {
         stampId = random.nextInt(5) == 0 ? Stamp.NONE : Stamp.record(2, random.nextInt(99));
-        stampBits = Stamp.tick(micros + (random.nextInt(9) == 0 ? 900_000 : 40), 3);
+        stampBits = Stamp.tick(micros + leadOfStamp(), 3);
       }
       isShort =
           paths.nextInt(100) < percent
@@ -178,6 +178,16 @@ class OpenStepTest {
       if (!isShort) {
         context.pop();
       }
+    }
+
+    /** Some are too far ahead to be believed, and some so old that a batch must date them. */
+    private int leadOfStamp() {
+      return switch (random.nextInt(9)) {
+        case 0 -> 900_000;
+        case 1 -> -6_000_000;
+        case 2, 3 -> -20_000;
+        default -> 40;
+      };
     }
 
     private void handle(ActorState actor) {
@@ -282,6 +292,7 @@ class OpenStepTest {
           version,
           List.of(),
           new Capture(EventKind.SEND, "Dock", "Load", List.of("id", "order.id", "dock")),
+          Capture.ofSteps(version % 3 == 0 ? "Dock" : "Yard"),
           new Capture(EventKind.SEND, "Dock", "Counter", List.of("next()")),
           new Capture(
               version % 2 == 0 ? EventKind.SEND : EventKind.RECEIVE, null, "Bill", List.of("id")));
