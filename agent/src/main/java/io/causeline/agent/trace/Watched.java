@@ -1,6 +1,5 @@
 package io.causeline.agent.trace;
 
-import io.causeline.agent.weave.StandIns;
 import java.lang.reflect.InvocationTargetException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -48,17 +48,16 @@ final class ClassWeaver extends ClassVisitor {
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     cv = writer;
     // Java's serialization must take the class for the same as in a JVM with no agent.
-    ClassVisitor first =
-        gainsMethods(className.replace('/', '.'), grafts) ? new SerialVersionUIDAdder(this) : this;
+    ClassVisitor first = gainsMethods() ? new SerialVersionUIDAdder(this) : this;
     first = grafts.contains(Graft.STATUS_GETTER) ? new StatusGetter(first) : first;
     reader.accept(first, ClassReader.EXPAND_FRAMES);
     return writer.toByteArray();
   }
 
   /** The JDK's classes state their versions, and some are woven before a digest can be had. */
-  static boolean gainsMethods(String name, List<Graft> grafts) {
+  private boolean gainsMethods() {
     return grafts.stream().anyMatch(graft -> graft.face != null)
-        && Artifact.of(name) != Artifact.JDK;
+        && Artifact.of(className.replace('/', '.')) != Artifact.JDK;
   }
 
   @Override

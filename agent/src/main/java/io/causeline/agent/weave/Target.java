@@ -28,17 +28,10 @@ final class Target {
    */
   record Attempt(byte @Nullable [] woven, boolean fits) {}
 
-  /**
-   * A class file that was woven.
-   *
-   * @param hooked the methods that each site has been woven into
-   */
+  /** A class file that was tried, and what became of it. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Trial(
-      WeakReference<ClassLoader> loader,
-      byte[] original,
-      byte[] woven,
-      Map<Site, Set<String>> hooked) {}
+      WeakReference<ClassLoader> loader, byte[] original, byte @Nullable [] woven) {}
 
   /** The class may never be loaded. */
   private volatile @Nullable SoftReference<Trial> tried;
@@ -62,64 +55,30 @@ final class Target {
   Attempt weave(
       @Nullable ClassLoader loader, byte[] bytes, boolean isLoaded, Predicate<String> has) {
     try {
-      Trial trial = trial(loader, bytes, isLoaded);
-      return new Attempt(trial.woven(), fits(trial, has));
-    } catch (Throwable failure) {
-      return new Attempt(null, cannotBeHooked(failure));
-    }
-  }
-
-  private Trial trial(@Nullable ClassLoader loader, byte[] bytes, boolean isLoaded)
-      throws ClassNotFoundException {
-    checkSeesAgent(loader);
-    ClassWeaver weaver = new ClassWeaver(bytes, isLoaded ? List.of() : grafts, sites);
-    return new Trial(new WeakReference<>(loader), bytes, weaver.weave(), weaver.hooked);
-  }
-
-  private boolean fits(Trial trial, Predicate<String> has) {
-    boolean fits = true;
-    for (Map.Entry<Site, Set<String>> hooked : trial.hooked().entrySet()) {
-      Site site = hooked.getKey();
-      for (String missing : site.missing(name, hooked.getValue(), has)) {
-        fits &= artifact.miss(site, name + " has no method " + missing);
+      checkSeesAgent(loader);
+      ClassWeaver weaver = new ClassWeaver(bytes, isLoaded ? List.of() : grafts, sites);
+      byte[] woven = weaver.weave();
+      boolean fits = true;
+      for (Map.Entry<Site, Set<String>> hooked : weaver.hooked.entrySet()) {
+        Site site = hooked.getKey();
+        for (String missing : site.missing(name, hooked.getValue(), has)) {
+          fits &= artifact.miss(site, name + " has no method " + missing);
+        }
       }
+      return new Attempt(woven, fits);
+    } catch (Throwable failure) {
+      return new Attempt(null, missWhole(name + " could not be hooked: " + failure));
     }
-    return fits;
-  }
-
-  private boolean cannotBeHooked(Throwable failure) {
-    return missWhole(name + " could not be hooked: " + failure);
-  }
-
-  /** Weaves a file ahead of {@link #tryOut}, and owns up to nothing. */
-  void rehearse(ClassLoader loader, byte[] bytes) throws ClassNotFoundException {
-    tried = new SoftReference<>(trial(loader, bytes, false));
-  }
-
-  /** The file of this loader's that has been woven, if one has. */
-  byte @Nullable [] rehearsed(ClassLoader loader) {
-    Trial trial = trialOf(loader);
-    return trial == null ? null : trial.original();
   }
 
   /** As {@link #weave}, for a file that may be loaded next. */
-  boolean tryOut(ClassLoader loader, byte[] bytes, Predicate<String> has) {
-    try {
-      Trial known = trialOf(loader);
-      Trial trial =
-          known != null && known.original() == bytes ? known : trial(loader, bytes, false);
-      boolean fits = fits(trial, has);
-      tried = fits ? new SoftReference<>(trial) : null;
-      return fits;
-    } catch (Throwable failure) {
-      return cannotBeHooked(failure);
-    }
-  }
-
-  private @Nullable Trial trialOf(@Nullable ClassLoader loader) {
-    SoftReference<Trial> kept = tried;
-    Trial trial = kept == null ? null : kept.get();
-    return trial != null && trial.loader().refersTo(loader) ? trial : null;
+  boolean tryOut(@Nullable ClassLoader loader, byte[] bytes, Predicate<String> has) {
+    Attempt attempt = weave(loader, bytes, false, has);
+    tried =
+        attempt.fits()
+            ? new SoftReference<>(new Trial(new WeakReference<>(loader), bytes, attempt.woven()))
+            : null;
+    return attempt.fits();
   }
 
   /**
@@ -127,14 +86,14 @@ final class Target {
    * once.
    */
   byte @Nullable [] takeTried(@Nullable ClassLoader loader, byte[] bytes) {
-    Trial trial = trialOf(loader);
+    SoftReference<Trial> kept = tried;
     tried = null;
-    return trial != null && Arrays.equals(trial.original(), bytes) ? trial.woven() : null;
-  }
-
-  /** Whether weaving it needs a digest, and so the JDK's providers of security. */
-  boolean needsDigest() {
-    return ClassWeaver.gainsMethods(name, grafts);
+    Trial trial = kept == null ? null : kept.get();
+    return trial != null
+            && trial.loader().refersTo(loader)
+            && Arrays.equals(trial.original(), bytes)
+        ? trial.woven()
+        : null;
   }
 
   /** Where the loader hides the agent, a rewritten class would fail to link. */

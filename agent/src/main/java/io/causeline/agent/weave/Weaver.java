@@ -2,7 +2,6 @@ package io.causeline.agent.weave;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
-import io.causeline.recorder.base.OwnThreads;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -40,9 +39,6 @@ public final class Weaver implements ClassFileTransformer {
   private final Set<String> seen = ConcurrentHashMap.newKeySet();
 
   private @Nullable Instrumentation jvm;
-
-  /** That of the class path, unless the application has a loader of its own for it. */
-  private volatile @Nullable Release rehearsed;
 
   public Weaver(List<Site> sites) {
     targetsFor(ClosedLoaders.OWNER.replace('/', '.'));
@@ -108,7 +104,6 @@ public final class Weaver implements ClassFileTransformer {
     var unusedLibrary = JoiningLibrary.of(null, "");
     jvm = instrumentation;
     instrumentation.addTransformer(this);
-    rehearse();
     if (!loaded.isEmpty()) {
       instrumentation.addTransformer(forLoaded(loaded), true);
       instrumentation.retransformClasses(loaded.toArray(Class<?>[]::new));
@@ -123,17 +118,6 @@ public final class Weaver implements ClassFileTransformer {
             ForkJoinWorkerThread.class,
             LinkedBlockingDeque.class,
             ScheduledThreadPoolExecutor.class);
-  }
-
-  /** Call it once this transformer is in place, since the thread may load a hooked class. */
-  private void rehearse() {
-    ClassLoader classPath = ClassLoader.getSystemClassLoader();
-    if (classPath.getClass().getClassLoader() == null
-        && Runtime.getRuntime().availableProcessors() > 1) {
-      Release release = new Release(classPath);
-      rehearsed = release;
-      OwnThreads.daemon(() -> release.rehearse(targets.values()), "causeline-weaver").start();
-    }
   }
 
   @Override
@@ -212,8 +196,7 @@ public final class Weaver implements ClassFileTransformer {
                 old -> old == null ? new ConcurrentHashMap<>() : old));
     Boolean fits = known.get(artifact);
     if (fits == null) {
-      Release begun = artifact == Artifact.FRAMEWORK ? rehearsed : null;
-      fits = check(begun != null && begun.isOf(loader) ? begun : new Release(loader), artifact);
+      fits = check(new Release(loader), artifact);
       known.put(artifact, fits);
     }
     return fits;

@@ -9,7 +9,9 @@ import java.util.Arrays;
 final class WordTable {
   static final int ABSENT = -1;
 
-  /** Each is {@link #base} plus an entry's place plus one. Any that is no more than that is free. */
+  /**
+   * Each is {@link #base} plus an entry's place plus one. Any that is no more than that is free.
+   */
   private int[] slots = new int[64];
 
   private int base;

@@ -2,8 +2,8 @@ package io.causeline.agent.trace.services;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.StandIns;
 import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.weave.StandIns;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;

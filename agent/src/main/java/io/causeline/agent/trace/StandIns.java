@@ -1,4 +1,4 @@
-package io.causeline.agent.weave;
+package io.causeline.agent.trace;
 
 import static org.objectweb.asm.commons.InstructionAdapter.OBJECT_TYPE;
 
@@ -20,6 +20,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  * checked exceptions which Scala throws freely, and a supervisor then does not know them.
  */
 public final class StandIns extends ClassLoader {
+  private static final String CONSTRUCTOR = "<init>";
   private static final Type STAND_IN = Type.getObjectType("io/causeline/agent/StandIn");
   private static final Type HANDLER = Type.getType(InvocationHandler.class);
   private static final Type METHODS = Type.getType(Method[].class);
@@ -68,9 +69,9 @@ public final class StandIns extends ClassLoader {
     type.visitField(Opcodes.ACC_FINAL, "methods", METHODS.getDescriptor(), null, null);
 
     GeneratorAdapter code =
-        begin(type, Hook.CONSTRUCTOR, Type.getMethodDescriptor(Type.VOID_TYPE, HANDLER, METHODS));
+        begin(type, CONSTRUCTOR, Type.getMethodDescriptor(Type.VOID_TYPE, HANDLER, METHODS));
     code.loadThis();
-    code.visitMethodInsn(Opcodes.INVOKESPECIAL, object, Hook.CONSTRUCTOR, "()V", false);
+    code.visitMethodInsn(Opcodes.INVOKESPECIAL, object, CONSTRUCTOR, "()V", false);
     code.loadThis();
     code.loadArg(0);
     code.putField(STAND_IN, "handler", HANDLER);
