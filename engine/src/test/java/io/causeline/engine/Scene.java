@@ -395,6 +395,7 @@ final class Scene {
 
     void deployAs(String service, String version) {
       state = state.deployedAs(service, version);
+      agent.setService(service);
     }
 
     /** The test writes its records, in place of its recorder. Call it before the first round. */
@@ -509,12 +510,12 @@ final class Scene {
 
     /** A node that is not live keeps its batches until it is again. */
     void becomes(Status status) {
-      state = new NodeState(state.id(), state.name(), state.joinedAt(), status, now);
+      state = new NodeState(state.id(), state.name(), state.joinedAt(), status, now).deployedAs(state.service(), state.version());
     }
 
     /** As a ledger says it: silent since the watermark of its last batch. */
     void fallsSilent() {
-      state = new NodeState(state.id(), state.name(), state.joinedAt(), Status.SILENT, watermark);
+      state = new NodeState(state.id(), state.name(), state.joinedAt(), Status.SILENT, watermark).deployedAs(state.service(), state.version());
     }
 
     /** Begins a new strand of a thread. */

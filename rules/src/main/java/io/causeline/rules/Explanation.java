@@ -37,6 +37,9 @@ public final class Explanation {
     for (Rule rule : rules.rules()) {
       lines.add("");
       lines.add("rule " + rule.name());
+      if (!rule.services().isAll()) {
+        lines.add("  services: " + String.join(", ", rule.services().names()));
+      }
       lines.add("  trigger: " + rule.trigger().text());
       for (Selector earlier : rule.when().subList(0, rule.when().size() - 1)) {
         lines.add("    keeps each " + earlier.text() + " " + lifetime(rule, Clause.NONE));

@@ -35,7 +35,7 @@ final class PatternCompiler {
         source.atMost(Limits.ALTERNATIVES, "alternatives", syntax.pattern())) {
       alternatives.add(pattern(pattern, earlier));
     }
-    return new Selector(alternatives, source.text(syntax));
+    return new Selector(alternatives, source.text(syntax), source.services());
   }
 
   private Pattern pattern(PatternContext syntax, Set<Integer> earlier) {

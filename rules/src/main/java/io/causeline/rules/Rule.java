@@ -44,6 +44,10 @@ public record Rule(
     return when.get(when.size() - 1);
   }
 
+  public Services services() {
+    return trigger().services();
+  }
+
   /** How long after its trigger a violation of any clause can be settled. */
   public long reachMicros() {
     return clauses.stream().mapToLong(Clause::reachMicros).max().orElse(0);

@@ -232,7 +232,7 @@ final class RuleBlockCompiler {
       }
     }
     patterns.forEach(p -> p.fields().forEach(f -> text.append(hashing.hidesField(f.path()))));
-    return text.toString();
+    return text + source.services().tokens();
   }
 
   private static String digest(String text) {

@@ -18,6 +18,7 @@ final class Source {
   private final String fileName;
   private final CommonTokenStream stream;
   private final List<Problem> problems = new ArrayList<>();
+  private Services services = Services.ALL;
 
   Source(String fileName, String text) throws RuleException {
     this.fileName = fileName;
@@ -39,7 +40,14 @@ final class Source {
       failOnProblems();
     }
     RulesParser parser = new RulesParser(stream);
-    return SyntaxErrors.parse(fileName, parser, parser::file);
+    RulesParser.FileContext file = SyntaxErrors.parse(fileName, parser, parser::file);
+    services = Services.of(this, file.services());
+    return file;
+  }
+
+  /** Those that the file applies to, once it is parsed. */
+  Services services() {
+    return services;
   }
 
   void problem(ParserRuleContext at, String cause) {

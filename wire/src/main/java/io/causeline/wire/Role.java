@@ -20,6 +20,7 @@ import java.util.List;
  *     archive that has none
  * @param under for a descendant of a sharded entity, that entity's type; otherwise empty. Each such
  *     actor has an {@code Actor.ancestry}. No rule goes by either
+ * @param service of its node, which a batch's writer fills in; empty if that is unknown
  */
 public record Role(
     String kind,
@@ -33,7 +34,8 @@ public record Role(
     boolean provisional,
     boolean followsNoRead,
     long idSecret,
-    String under) {
+    String under,
+    String service) {
 
   private static final int ID_COMPARABLE = 1;
   private static final int HAS_HOME = 2;
@@ -41,6 +43,7 @@ public record Role(
   private static final int FOLLOWS_NO_READ = 8;
   private static final int HAS_ID_SECRET = 16;
   private static final int IS_UNDER = 32;
+  private static final int HAS_SERVICE = 64;
 
   /** For actors whose class is known. */
   public Role(
@@ -64,6 +67,7 @@ public record Role(
         false,
         false,
         0,
+        "",
         "");
   }
 
@@ -98,7 +102,8 @@ public record Role(
         provisional,
         followsNoRead,
         idSecret,
-        under);
+        under,
+        service);
   }
 
   /**
@@ -118,7 +123,8 @@ public record Role(
         provisional,
         true,
         idSecret,
-        under);
+        under,
+        service);
   }
 
   public Role at(int otherHome) {
@@ -134,7 +140,8 @@ public record Role(
         provisional,
         followsNoRead,
         idSecret,
-        under);
+        under,
+        service);
   }
 
   public Role withIdSecret(long secret) {
@@ -150,7 +157,8 @@ public record Role(
         provisional,
         followsNoRead,
         secret,
-        under);
+        under,
+        service);
   }
 
   public Role below(String entityType) {
@@ -166,7 +174,12 @@ public record Role(
         provisional,
         followsNoRead,
         idSecret,
-        entityType);
+        entityType,
+        service);
+  }
+
+  public Role ofService(String name) {
+    return new Role(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, followsNoRead, idSecret, under, name);
   }
 
   public boolean hasAncestry() {
@@ -192,7 +205,8 @@ public record Role(
         true,
         followsNoRead,
         idSecret,
-        under);
+        under,
+        service);
   }
 
   /** This role with the class and kinds that an outcome gives it. Identity never changes. */
@@ -209,7 +223,8 @@ public record Role(
         false,
         false,
         idSecret,
-        under);
+        under,
+        service);
   }
 
   /**
@@ -265,7 +280,8 @@ public record Role(
             | (provisional ? PROVISIONAL : 0)
             | (followsNoRead ? FOLLOWS_NO_READ : 0)
             | (idSecret != 0 ? HAS_ID_SECRET : 0)
-            | (hasAncestry() ? IS_UNDER : 0));
+            | (hasAncestry() ? IS_UNDER : 0)
+            | (service.isEmpty() ? 0 : HAS_SERVICE));
     if (home != 0) {
       out.varint(home);
     }
@@ -274,6 +290,9 @@ public record Role(
     }
     if (hasAncestry()) {
       out.text(under);
+    }
+    if (!service.isEmpty()) {
+      out.text(service);
     }
   }
 
@@ -301,6 +320,7 @@ public record Role(
         (flags & PROVISIONAL) != 0,
         (flags & FOLLOWS_NO_READ) != 0,
         (flags & HAS_ID_SECRET) != 0 ? in.int64() : 0,
-        (flags & IS_UNDER) != 0 ? in.text() : "");
+        (flags & IS_UNDER) != 0 ? in.text() : "",
+        (flags & HAS_SERVICE) != 0 ? in.text() : "");
   }
 }

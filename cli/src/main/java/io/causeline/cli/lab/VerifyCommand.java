@@ -1,5 +1,7 @@
 package io.causeline.cli.lab;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ClusterOptions;
@@ -84,7 +86,9 @@ public final class VerifyCommand implements Callable<Integer> {
       var verifier = new Verifier(logs, Duration.ofMillis(toleranceMillis), System.err::println);
       KeyedHash key = hashKey == null ? null : new KeyedHash(Files.readAllBytes(hashKey));
       claims = ClusterClaims.fetch(client, truth, verifier.endMicros(), waitSeconds);
-      outcome = verifier.check(rules, claims, key, lostNode.name == null ? null : verdicts::add);
+      Map<String, String> services = new HashMap<>();
+      client.status().nodes().stream().filter(node -> node.service() != null).forEach(node -> services.put(node.name(), node.service()));
+      outcome = verifier.serving(services).check(rules, claims, key, lostNode.name == null ? null : verdicts::add);
     } catch (CannotVerify e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

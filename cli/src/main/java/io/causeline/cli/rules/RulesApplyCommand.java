@@ -1,5 +1,10 @@
 package io.causeline.cli.rules;
 
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.Objects;
+import io.causeline.cli.terminal.Text;
+import io.causeline.rules.classes.Spelling;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ChangeOptions;
@@ -44,6 +49,7 @@ final class RulesApplyCommand implements Callable<Integer> {
     CheckedRules.warn(classpath.check(file, rules.text()));
     ApiClient client = cluster.client();
     checkNames(rules, client.catalog());
+    checkServices(rules, client);
     if (dryRun) {
       rules.preview(client, set.name);
     } else {
@@ -67,6 +73,25 @@ final class RulesApplyCommand implements Callable<Integer> {
       System.err.println(
           "note: a wrong name never matches, but the catalog also lacks what has yet to happen."
               + " --strict refuses such a file.");
+    }
+  }
+
+  /** A misspelt service would leave the set with no event, and no gap. */
+  private void checkServices(CheckedRules rules, ApiClient client) {
+    Set<String> unseen = new TreeSet<>();
+    rules.rules().rules().forEach(rule -> unseen.addAll(rule.services().names()));
+    if (unseen.isEmpty()) {
+      return;
+    }
+    Set<String> running = new TreeSet<>();
+    client.status().nodes().stream().map(node -> node.service()).filter(Objects::nonNull).forEach(running::add);
+    unseen.removeAll(running);
+    for (String name : unseen) {
+      String cause = "no node is of the service '" + name + "'" + Spelling.hint(name, running);
+      if (strict) {
+        throw Refusal.badInput(file + ": " + cause);
+      }
+      System.err.println("warning: " + Text.safe(cause));
     }
   }
 }

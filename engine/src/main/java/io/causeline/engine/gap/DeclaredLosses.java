@@ -1,5 +1,6 @@
 package io.causeline.engine.gap;
 
+import java.util.function.BiPredicate;
 import io.causeline.report.Gap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -102,8 +103,8 @@ final class DeclaredLosses {
     return incident != null && incident.from <= from && to <= incident.to;
   }
 
-  /** With no rule there is no gap, and so none for the ledger to have. */
-  void state(Statement gap, boolean anyRule) {
+  /** With no rule for a node's service there is no gap, and so none for the ledger to have. */
+  void state(Statement gap, BiPredicate<Integer, @Nullable List<String>> concernsRule) {
     replaced.stream()
         .filter(old -> old.changed || !old.ended)
         .forEach(old -> gap.of(old.node, old.id, old.from, old.to, old.reason, old.nodes));
@@ -111,7 +112,7 @@ final class DeclaredLosses {
     for (Incident incident : byReason.values()) {
       if (incident.changed || !incident.ended) {
         incident.changed = false;
-        incident.openedAt = anyRule ? incident.openedAt : reached.getAsLong();
+        incident.openedAt = concernsRule.test(incident.node, incident.nodes) ? incident.openedAt : reached.getAsLong();
         incident.ended = isPast(incident.to);
         incident.closedEarly |=
             storedOpen != null

@@ -37,7 +37,11 @@ final class LossGaps {
       Reason reason) {}
 
   /** The node whose loss it is. */
-  record Node(String name, long joinedAt, boolean hasEnded) {}
+  record Node(String name, @Nullable String service, long joinedAt, boolean hasEnded) {
+    boolean serves(Rule rule) {
+      return rule.services().include(service);
+    }
+  }
 
   private LossGaps() {}
 
@@ -45,9 +49,9 @@ final class LossGaps {
     return switch (loss.hides()) {
       case EVENTS -> loss.node() == Loss.PEER ? ofPeer(loss, rules) : ofEvents(loss, node, rules);
       case OWED ->
-          ofOwed("owed", loss, node, names(loss, rules, it -> Slot.mayBeOwed(it.trigger())));
+          ofOwed("owed", loss, node, names(loss, rules, it -> node.serves(it) && Slot.mayBeOwed(it.trigger())));
       case OWED_RECEIVES ->
-          ofOwed("replies", loss, node, names(loss, rules, it -> Slot.namesReceives(it.trigger())));
+          ofOwed("replies", loss, node, names(loss, rules, it -> node.serves(it) && Slot.namesReceives(it.trigger())));
       // The others hide no trigger, or are a partition's own and come as Unjudged.
       default -> List.of();
     };
@@ -76,7 +80,7 @@ final class LossGaps {
     parts.add(
         new Part(
             null,
-            names(loss, rules, any -> true),
+            names(loss, rules, node::serves),
             List.of(node.name),
             loss.from(),
             loss.to(),
@@ -95,7 +99,9 @@ final class LossGaps {
                       loss.to(),
                       reason));
       for (InstalledRule rule : rules.rules()) {
+        if (node.serves(rule.rule())) {
         run.couldDecide(rule, 0).ifPresent(first -> add.accept(rule.rule().name(), first));
+}
       }
       for (PastRule rule : rules.pastDuring(loss.from(), loss.to())) {
         run.couldDecide(rule).ifPresent(first -> add.accept(rule.name(), first));

@@ -1,5 +1,7 @@
 package io.causeline.engine.gap;
 
+import io.causeline.engine.host.PastRule;
+import io.causeline.rules.Rule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
@@ -38,6 +40,10 @@ final class NodeGaps {
   private final DeclaredLosses declared;
   private final UnmonitoredPeers peers;
   private final Map<String, Gap> latest = new LinkedHashMap<>();
+
+  /** For those of them that one service's node has lost. */
+  private final Map<String, String> serviceOfGap = new HashMap<>();
+
   private final Incidents incidents;
   private final Map<Integer, Silence> silences = new HashMap<>();
 
@@ -75,7 +81,10 @@ final class NodeGaps {
     rules = next.rules().stream().map(rule -> rule.rule().name()).toList();
     // A gap that is still open concerns the new rules too.
     latest.replaceAll(
-        (id, gap) -> gap.to() == null && !rules.isEmpty() ? gaps.restate(gap, rules) : gap);
+        (id, gap) -> {
+          List<String> names = concerned(serviceOfGap.get(id));
+          return gap.to() == null && !names.isEmpty() ? gaps.restate(gap, names) : gap;
+        });
     followed = List.of();
   }
 
@@ -179,6 +188,7 @@ final class NodeGaps {
     NodeState node = roster.get(id);
     return new LossGaps.Node(
         roster.nameOf(id),
+        roster.serviceOf(id),
         node == null ? 0 : node.joinedAt(),
         roster.endedAt(id) != Long.MAX_VALUE);
   }
@@ -283,7 +293,7 @@ final class NodeGaps {
     if (!openInLedger.equals(followedOpen)) {
       followOpenGaps(openInLedger);
     }
-    declared.state(this::stateDeclaredLoss, !rules.isEmpty());
+    declared.state(this::stateDeclaredLoss, (node, nodes) -> !concerned(serviceOf(node, nodes)).isEmpty());
     declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
   }
 
@@ -307,13 +317,41 @@ final class NodeGaps {
   /** A node may declare a loss long afterwards, when other rules are on. */
   private void stateDeclaredLoss(
       int node, String id, long from, long to, Reason reason, @Nullable List<String> nodes) {
-    List<String> names = List.copyOf(edition.concernedBy(from, to).keySet());
-    state(id, incidents.add(node, id, from, to, reason.text()), names, from, to, reason, nodes);
+    List<String> past = edition.pastDuring(from, to).stream().map(PastRule::name).toList();
+    List<String> present = concerned(serviceOf(node, nodes));
+    List<String> names = edition.concernedBy(from, to).keySet().stream()
+        .filter(name -> present.contains(name) || past.contains(name)).toList();
+    stateLoss(node, id, names, from, to, reason, nodes);
   }
 
   private void stateLoss(
       int node, String id, long from, long to, Reason reason, @Nullable List<String> nodes) {
-    state(id, incidents.add(node, id, from, to, reason.text()), rules, from, to, reason, nodes);
+    stateLoss(node, id, concerned(serviceOf(node, nodes)), from, to, reason, nodes);
+  }
+
+  private void stateLoss(
+      int node, String id, List<String> names, long from, long to, Reason reason, @Nullable List<String> nodes) {
+    String service = serviceOf(node, nodes);
+    if (names.isEmpty() && !rules.isEmpty() && !latest.containsKey(id)) {
+      // An incident is named after its first gap, so it must not begin with one that is not stated.
+      return;
+    }
+    state(id, incidents.add(node, id, from, to, reason.text()), names, from, to, reason, nodes);
+    if (service != null && latest.containsKey(id)) {
+      serviceOfGap.put(id, service);
+    }
+  }
+
+  /** Null for a loss that is not the node's own, such as that of a peer with no agent. */
+  private @Nullable String serviceOf(int node, @Nullable List<String> nodes) {
+    return nodes == null ? null : roster.serviceOf(node);
+  }
+
+  /** The rules that can have a trigger on a node of this service. */
+  private List<String> concerned(@Nullable String service) {
+    return service == null
+        ? rules
+        : edition.rules().stream().map(InstalledRule::rule).filter(rule -> rule.services().include(service)).map(Rule::name).toList();
   }
 
   private void state(
@@ -342,7 +380,9 @@ final class NodeGaps {
           gaps.state(id, incident, stated, from, to, reason, Gaps.Extent.ofNodes(nodes), List.of()),
           Gap::mergedWith);
       if (latest.size() > REMEMBERED_MAX) {
-        latest.remove(latest.keySet().iterator().next());
+        String oldest = latest.keySet().iterator().next();
+        latest.remove(oldest);
+        serviceOfGap.remove(oldest);
       }
     }
   }

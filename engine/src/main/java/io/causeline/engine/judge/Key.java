@@ -153,13 +153,13 @@ final class Key {
     }
     visit++;
     row.parse();
-    viewsDiffer = coverage.hasLossOfNode();
+    viewsDiffer = coverage.viewsDiffer();
   }
 
   /** No path to or from a trigger leaves its node's group, so losses outside that do not count. */
-  void lookFrom(int trigger) {
+  void lookFrom(Check check, int trigger) {
     if (viewsDiffer) {
-      coverage = scope.coverage.seenFrom(node(trigger));
+      coverage = scope.coverage.seenFrom(node(trigger), check.rule.services());
       if (graph != null) {
         graph.lookFrom(coverage);
       }

@@ -167,7 +167,7 @@ final class PlainJudge {
   }
 
   private boolean isWithinSteps(Check check, int use, int event) {
-    key.lookFrom(row.cellOf(use));
+    key.lookFrom(check, row.cellOf(use));
     Trial trial = quick.trialOf(check, use);
     trial.skew = key.skewSince(trial.clock);
     return stepWindow.admits(trial, event) == Answer.YES;

@@ -145,7 +145,7 @@ final class StepWindow {
         && recent.covers(key.plan.edition().version(), until)
         && recent.tookAtMost(steps, trial.stepper().address(), from, until, byNews)
         && uncountable(trial, from, until) == null
-        && !key.coverage.lacksLinks(from, until);
+        && !key.coverage.ofAllServices().lacksLinks(from, until);
   }
 
   /** A busy actor takes many steps while the trigger's message is on its way to it. */
@@ -154,7 +154,7 @@ final class StepWindow {
     return row.useIs(use, Use.OLDER_STEPS_NOT_AFTER_PARENT)
         && ancestorOfAnotherActor(cell) == trial.cell
         && key.fallSince(trial.clock) == 0
-        && !key.coverage.lacksLinks(trial.clock, row.clock(cell));
+        && !key.coverage.ofAllServices().lacksLinks(trial.clock, row.clock(cell));
   }
 
   private int ancestorOfAnotherActor(int cell) {

@@ -1,5 +1,8 @@
 package io.causeline.engine.loss;
 
+import java.util.Objects;
+import java.util.function.IntFunction;
+import io.causeline.rules.Services;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -30,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The losses that one partition has met. Each is widened by the clocks' error. A view of them
  * {@link #seenFrom} one node leaves out those of nodes that no order can have joined to it, and
- * those that a removed node has had since it was cut off.
+ * those that a removed node has had since it was cut off. A view for some services also leaves
+ * out the other services' nodes that no association joins to it: see {@link #ignoresLossSince}.
  */
 public final class Coverage {
   /** In place of a node: every loss counts. */
@@ -48,12 +52,14 @@ public final class Coverage {
 
   private final KnownLosses known;
   private final int viewer;
+  private final Services services;
 
   public Coverage() {
-    this(new KnownLosses(), EVERYWHERE);
+    this(new KnownLosses(), EVERYWHERE, Services.ALL);
   }
 
-  private Coverage(KnownLosses known, int viewer) {
+  private Coverage(KnownLosses known, int viewer, Services services) {
+    this.services = services;
     this.known = known;
     this.viewer = viewer;
     clocks = known.clocks;
@@ -68,14 +74,15 @@ public final class Coverage {
     Loss.of(announcement).forEach(this::addLoss);
     switch (announcement.kind()) {
       case TIES_SAID -> known.ties.noteSpoken(announcement.node());
-      case TIED -> tie(announcement.node(), (int) announcement.number(), from);
+      case TIED -> noteTie(known.ties.tie(announcement.node(), (int) announcement.number()), from);
+      case HOSTS -> noteTie(known.ties.noteHost(announcement.node()), from);
       case CLUSTER -> {
         long system = Clusters.system(announcement.node(), (int) announcement.number());
         announcement.key().forEach(member -> known.clusters.note(system, Keys.code(member)));
       }
       case CAN_PERSIST -> known.ableToPersist.add(announcement.node());
       case STATES_REACHED -> known.journals.addReached(announcement);
-      case STATES_RECOVERED -> noteUnmonitoredWrite(known.journals.addRecovered(announcement));
+      case STATES_RECOVERED -> noteUnmonitoredWrite(announcement.node(), known.journals.addRecovered(announcement));
       case CHANNEL_WRITTEN, POSITION_SCHEME -> noteWritten(announcement);
       case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
           known.crossings.add(announcement);
@@ -160,7 +167,8 @@ public final class Coverage {
 
   /** A crossing joins nodes that are not tied, so this takes no view. */
   public boolean anyNodeLacksRecords(long from, long to) {
-    return anyNodeLostEvents(from, to)
+    return known.losses.hide(Hidden.EVENTS, from, to)
+        || mayHaveRunUnheard(from, to)
         || known.losses.hide(Hidden.STEPS, from, to)
         || known.losses.hide(Hidden.OWED, from, to)
         || known.losses.hide(Hidden.SLICES, from, to);
@@ -173,19 +181,31 @@ public final class Coverage {
 
   /** Whether any node may have lost an event of a slot, which a crossing could order with any. */
   public boolean anyNodeLostEvents(Slot slot, long from, long to) {
-    return anyNodeLostEvents(from, to) || touchesOwed(slot, EVERYWHERE, from, to);
+    return hidesEvents(slot, EVERYWHERE, from, to) || mayHaveRunUnheard(from, to);
   }
 
-  private boolean touchesOwed(Slot slot, int seer, long from, long to) {
-    return (slot.mayBeOwed && touches(Hidden.OWED, seer, from, to))
-        || (slot.namesReceives && touches(Hidden.OWED_RECEIVES, seer, from, to));
+  private boolean hidesEvents(Slot slot, int seer, long from, long to) {
+    return hidesEvents(Hidden.EVENTS, slot, seer, from, to)
+        || (slot.mayBeOwed && hidesEvents(Hidden.OWED, slot, seer, from, to))
+        || (slot.namesReceives && hidesEvents(Hidden.OWED_RECEIVES, slot, seer, from, to));
   }
 
-  private boolean anyNodeLostEvents(long from, long to) {
-    // A JVM may have run and ended unheard in an outage.
-    return known.losses.hide(Hidden.EVENTS, from, to)
-        || (!known.outages.isEmpty()
-            && known.outages.stream().anyMatch(it -> !it.endsPeer() && it.overlaps(from, to)));
+  /** No event of another service is the slot's, however its node is joined to the seer. */
+  private boolean hidesEvents(Hidden hidden, Slot slot, int seer, long from, long to) {
+    Services wanted = slot.selector.services();
+    if (wanted.isAll()) {
+      return touches(hidden, seer, from, to);
+    }
+    IntPredicate isOwn = node -> wanted.include(known.services.apply(node));
+    return known.losses.hide(hidden, from, to)
+        && known.losses.hide(
+            hidden, from, to, seer == EVERYWHERE ? isOwn : isOwn.and(seenFrom(seer).countingSince(from)));
+  }
+
+  /** A JVM may have run and ended unheard in an outage. */
+  private boolean mayHaveRunUnheard(long from, long to) {
+    return !known.outages.isEmpty()
+        && known.outages.stream().anyMatch(it -> !it.endsPeer() && it.overlaps(from, to));
   }
 
   /** Whether an open write's position or confirmation is worth waiting for. */
@@ -236,8 +256,8 @@ public final class Coverage {
   }
 
   /** A loss that open matches have ignored may touch them from now on. */
-  private void tie(int one, int other, long time) {
-    if (known.ties.tie(one, other) && hasLossOfNode()) {
+  private void noteTie(boolean isNew, long time) {
+    if (isNew && viewsDiffer()) {
       noteNewLoss(time);
     }
   }
@@ -305,18 +325,78 @@ public final class Coverage {
   }
 
   public Coverage seenFrom(int node) {
-    return new Coverage(known, node);
+    return seenFrom(node, Services.ALL);
+  }
+
+  /** The view for a trigger of a rule that applies to these services. */
+  public Coverage seenFrom(int node, Services itsServices) {
+    return new Coverage(known, node, itsServices);
+  }
+
+  /** This view, with every service's losses. */
+  public Coverage ofAllServices() {
+    return services.isAll() ? this : seenFrom(viewer);
+  }
+
+  /** The view from a node that a search has reached. */
+  public Coverage seenFromReached(int node) {
+    return seenFrom(node, isBeyondAssociations(node) ? Services.ALL : services);
+  }
+
+  public boolean isBeyondAssociations(int node) {
+    return !known.ties.areAssociated(viewer, node);
+  }
+
+  /**
+   * Whether this view leaves out a loss because it is another service's. A path can still pass it.
+   * It would leave the viewer's associated nodes by a write or a crossing, and come back by a
+   * crossing or a recovery that no write explains. Whoever denies a path must rule that out.
+   */
+  public boolean ignoresLossSince(long time) {
+    if (services.isAll()) {
+      return false;
+    }
+    // A question's time can begin a little before that of its search.
+    long from = time - TIES_HEAL;
+    Coverage whole = ofAllServices();
+    IntPredicate mayCount = whole.countingSince(from).or(node -> cutOffAt(node) != CutOffNodes.NEVER);
+    IntPredicate isApart = node -> isApart(viewer, node);
+    return hasLostAnything(from, isApart.and(mayCount))
+        || (whole.mayShareJournalSince(viewer, time)
+            && known.journals.unmonitored.latestOf(isApart) >= time);
+  }
+
+  /** Whether a node is another service's, and no association is known to join it to the seer. */
+  private boolean isApart(int seer, int node) {
+    return !services.isAll()
+        && !services.include(known.services.apply(node))
+        && !known.ties.areAssociated(seer, node);
+  }
+
+  private boolean hasLostAnything(long from, IntPredicate nodes) {
+    return known.losses.hide(Hidden.EVENTS, from, Long.MAX_VALUE, nodes)
+        || known.losses.hide(Hidden.STEPS, from, Long.MAX_VALUE, nodes)
+        || known.losses.hide(Hidden.OWED, from, Long.MAX_VALUE, nodes)
+        || known.losses.hide(Hidden.OWED_STEPS, from, Long.MAX_VALUE, nodes);
+  }
+
+  public void noteServices(IntFunction<@Nullable String> ofNode) {
+    known.services = ofNode;
   }
 
   /** Whether a view can differ from the whole. */
-  public boolean hasLossOfNode() {
+  public boolean viewsDiffer() {
+    return hasLossOfNode() || known.journals.unmonitored.latest() != 0;
+  }
+
+  private boolean hasLossOfNode() {
     return known.losses.anyIsOfNode();
   }
 
   public boolean isSameViewAs(Coverage other) {
-    return viewer == other.viewer
-        || (areTied(viewer, other.viewer)
-            && known.ties.hasSpoken(viewer) == known.ties.hasSpoken(other.viewer));
+    return services.equals(other.services) && (viewer == other.viewer
+        || (areTied(viewer, other.viewer) && (services.isAll() || !isBeyondAssociations(other.viewer))
+            && known.ties.hasSpoken(viewer) == known.ties.hasSpoken(other.viewer)));
   }
 
   private boolean areTied(int one, int other) {
@@ -338,6 +418,7 @@ public final class Coverage {
 
     private final int seer;
     private long tiesInDoubtThrough = NOT_YET_KNOWN;
+    private long associationsInDoubtThrough = NOT_YET_KNOWN;
 
     Seen(int seer) {
       this.seer = seer;
@@ -347,6 +428,8 @@ public final class Coverage {
     boolean counts(int node, long from) {
       if (seer != node && known.ties.hasSpoken(seer) && wasCutOffBefore(node, from)) {
         return false;
+      } else if (isOutsider(node, from) && hasLostAnything(from, other -> other == node)) {
+        return false;
       }
       return !known.ties.areApart(seer, node)
           || mayBeJoinedByJournal(seer, node, from)
@@ -354,20 +437,38 @@ public final class Coverage {
           || from <= tiesInDoubtThrough();
     }
 
-    /** A window that begins by then reaches a loss in the seer's group, which may hide a tie. */
+    /** Whether it is apart, and no association can have gone untold since a time. */
+    boolean isOutsider(int node, long from) {
+      if (!isApart(seer, node)
+          || !known.ties.hasSpoken(seer)
+          || !known.ties.hasSpoken(node)
+          || lacksState(from - TIES_HEAL, Long.MAX_VALUE)) {
+        return false;
+      } else if (associationsInDoubtThrough == NOT_YET_KNOWN) {
+        associationsInDoubtThrough = inDoubtThrough(it -> known.ties.areAssociated(seer, it));
+      }
+      return from > associationsInDoubtThrough;
+    }
+
     private long tiesInDoubtThrough() {
       if (tiesInDoubtThrough == NOT_YET_KNOWN) {
-        tiesInDoubtThrough = NOT_YET_KNOWN + 1;
-        known.losses.ofNodes(Hidden.EVENTS).forEachLatest(this::takeLoss);
+        tiesInDoubtThrough = inDoubtThrough(node -> areTied(seer, node));
       }
       return tiesInDoubtThrough;
     }
 
-    private void takeLoss(int node, long end) {
-      if (node == NodeLosses.ANY || (node != Loss.PEER && areTied(seer, node))) {
-        long healed = Math.min(end, Long.MAX_VALUE - TIES_HEAL) + TIES_HEAL;
-        tiesInDoubtThrough = Math.max(tiesInDoubtThrough, Math.min(healed, inTouchThrough(node)));
-      }
+    /** A window that begins by then reaches a loss in this group, which may hide a tie. */
+    private long inDoubtThrough(IntPredicate group) {
+      long[] through = {NOT_YET_KNOWN + 1};
+      NodeLosses.LatestLoss take =
+          (node, end) -> {
+            if (node == NodeLosses.ANY || (node != Loss.PEER && group.test(node))) {
+              long healed = Math.min(end, Long.MAX_VALUE - TIES_HEAL) + TIES_HEAL;
+              through[0] = Math.max(through[0], Math.min(healed, inTouchThrough(node)));
+            }
+          };
+      known.losses.ofNodes(Hidden.EVENTS).forEachLatest(take);
+      return through[0];
     }
   }
 
@@ -378,10 +479,19 @@ public final class Coverage {
         && areTied(seer, Groups.HOSTS);
   }
 
-  /** Takes a time until which something with no agent has written to a journal, or 0. */
-  public void noteUnmonitoredWrite(long until) {
-    long before = known.journals.unmonitoredUntil;
-    known.journals.unmonitoredUntil = Math.max(before, until);
+  public void noteUnmonitoredWrites(UnmonitoredWrites shown) {
+    shown.forEach(this::noteUnmonitoredWrite);
+  }
+
+  /** Takes a time until which something with no agent has written to a node's journal, or 0. */
+  private void noteUnmonitoredWrite(int node, long until) {
+    if (until == 0) {
+      return;
+    }
+    String service = known.services.apply(node);
+    long before =
+        known.journals.unmonitored.latestOf(it -> Objects.equals(known.services.apply(it), service));
+    known.journals.unmonitored.add(node, until);
     // Such proofs can come with every slice, and each new loss costs a look at all open matches.
     if (until / Timing.NODE_SILENT > before / Timing.NODE_SILENT) {
       noteNewLoss(known.journals.lastUsedAt);
@@ -390,7 +500,13 @@ public final class Coverage {
 
   /** Whether a recovery has shown that a JVM with no agent was at work in or after this time. */
   public boolean hasUnmonitoredWriteSince(long from) {
-    return known.journals.unmonitoredUntil != 0 && known.journals.unmonitoredUntil >= from;
+    UnmonitoredWrites writes = known.journals.unmonitored;
+    long until = writes.latest();
+    if (until >= from && !services.isAll()) {
+      var seen = new Seen(viewer);
+      until = writes.latestOf(node -> !seen.isOutsider(node, from));
+    }
+    return until != 0 && until >= from;
   }
 
   /**
@@ -427,7 +543,7 @@ public final class Coverage {
   }
 
   private boolean mayShareJournal(int seer, long from, long usedSince) {
-    IntPredicate cutOff = node -> wasCutOffBefore(node, from) && known.ableToPersist.contains(node);
+    IntPredicate cutOff = node -> wasCutOffBefore(node, from) && known.ableToPersist.contains(node) && !new Seen(seer).isOutsider(node, from);
     return (hasUnmonitoredWriteSince(from)
             || (known.journals.wasUsedSince(usedSince)
                 && known.losses.hide(Hidden.EVENTS, from, Long.MAX_VALUE, cutOff)))
@@ -437,7 +553,7 @@ public final class Coverage {
   private boolean touches(Hidden hidden, int seer, long from, long to) {
     return known.losses.hide(hidden, from, to)
         && (seer == EVERYWHERE
-            || known.losses.hide(hidden, from, to, seenFrom(seer).countingSince(from)));
+            || known.losses.hide(hidden, from, to, seenFrom(seer, services).countingSince(from)));
   }
 
   /** Whether one node may have lost a record of any kind. */
@@ -471,7 +587,9 @@ public final class Coverage {
     Loss any = known.losses.latest(Hidden.EVENTS, from, to, counted);
     Loss owed = owedToo ? known.losses.latest(Hidden.OWED, from, to, counted) : null;
     Loss latest = owed != null && (any == null || any.to() < owed.to()) ? owed : any;
-    return latest != null ? latest : known.losses.latest(Hidden.OWED_RECEIVES, from, to, counted);
+    latest = latest != null ? latest : known.losses.latest(Hidden.OWED_RECEIVES, from, to, counted);
+    // A path may still have passed another service's loss.
+    return latest != null || services.isAll() ? latest : ofAllServices().latestLoss(seer, from, to, owedToo);
   }
 
   public void skip(long from, long to) {
@@ -503,8 +621,7 @@ public final class Coverage {
     // Only the end of a history needs no order. One that is unseen just closes its window sooner.
     int seer = check.relation.forward() && slot.needsOrder() ? node : viewerFor(check, node);
     Doubt doubt =
-        touches(Hidden.EVENTS, seer, since, to)
-                || touchesOwed(slot, seer, since, to)
+        hidesEvents(slot, seer, since, to)
                 || mayHaveRacedUnheard(check, slot, since, to)
             ? Doubt.LOSS
             : unreadOrDropped(slot, since, to, key);
@@ -592,6 +709,9 @@ public final class Coverage {
 
   /** As {@link ClockErrors#fallSince}, and a loss that counts for the viewer may hide a fall. */
   public long fallSince(ClockErrors errors, long clock) {
+    if (!services.isAll()) {
+      return ofAllServices().fallSince(errors, clock);
+    }
     long skew = errors.skewSince(clock);
     return lacksLinks(clock - skew - LOST_CLOCKS_REACH, Long.MAX_VALUE / 2)
             || mayCross(clock - skew, Long.MAX_VALUE)
@@ -707,5 +827,19 @@ public final class Coverage {
     Coverage coverage = new Coverage();
     coverage.known.read(in);
     return coverage;
+  }
+
+  /** Writes what checkpoints have had since rules can apply to some services. */
+  public void writeForScopes(ByteWriter out) {
+    known.writeForScopes(out);
+  }
+
+  /** With null, for an older checkpoint, it takes the worst. */
+  public void readForScopes(@Nullable ByteReader in) {
+    if (in == null) {
+      known.ties.takeTiesForAssociations();
+    } else {
+      known.readForScopes(in);
+    }
   }
 }

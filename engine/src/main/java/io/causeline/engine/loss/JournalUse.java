@@ -23,7 +23,7 @@ final class JournalUse {
 
   private long firstReachedAt = Long.MAX_VALUE;
   long lastUsedAt;
-  long unmonitoredUntil;
+  UnmonitoredWrites unmonitored = new UnmonitoredWrites();
 
   void addReached(Announcement announcement) {
     firstReachedAt = Math.min(firstReachedAt, announcement.from());
@@ -67,7 +67,7 @@ final class JournalUse {
   }
 
   void write(ByteWriter out) {
-    out.varint(firstReachedAt).varint(lastUsedAt).varint(unmonitoredUntil);
+    out.varint(firstReachedAt).varint(lastUsedAt).varint(unmonitored.latest());
     long[] words = reached == null ? new long[0] : reached.toLongArray();
     out.int8(reached == null ? 1 : 0).varint(words.length).words(words, 0, words.length);
   }
@@ -75,7 +75,7 @@ final class JournalUse {
   void read(ByteReader in) {
     firstReachedAt = in.varint();
     lastUsedAt = in.varint();
-    unmonitoredUntil = in.varint();
+    unmonitored.add(UnmonitoredWrites.ANY_NODE, in.varint());
     boolean full = in.int8() != 0;
     long[] words = Messages.words(in);
     reached = full ? null : BitSet.valueOf(words);

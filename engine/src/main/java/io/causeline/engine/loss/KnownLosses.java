@@ -1,5 +1,7 @@
 package io.causeline.engine.loss;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import io.causeline.report.Outage;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -38,6 +40,9 @@ final class KnownLosses {
 
   /** The ledger has these, so no checkpoint does. */
   List<Outage> outages = List.of();
+
+  /** Nor each node's service, which is null where it is unknown. */
+  IntFunction<@Nullable String> services = node -> null;
 
   final Map<String, UnreadableKeys> unreadableBySlot = new TreeMap<>();
 
@@ -107,5 +112,17 @@ final class KnownLosses {
     for (int left = in.count(); left > 0; left--) {
       planUsedThrough.put(in.count(), in.varint());
     }
+  }
+
+  /** What only rules for some services need. */
+  void writeForScopes(ByteWriter out) {
+    ties.writeAssociations(out);
+    journals.unmonitored.write(out);
+  }
+
+  void readForScopes(ByteReader in) {
+    ties.readAssociations(in);
+    journals.unmonitored = new UnmonitoredWrites();
+    journals.unmonitored.read(in);
   }
 }

@@ -38,12 +38,12 @@ public final class RecentStates {
   /**
    * What a slice's recoveries show.
    *
-   * @param unmonitoredUntil the time until which an unmonitored writer was at work, or 0
-   * @param likelyUntil the same unless a timestamp is far off, which the forgotten may yet show
+   * @param unmonitored the times until which an unmonitored writer was at work
+   * @param likely the same unless a timestamp is far off, which the forgotten may yet show
    * @param forgotten those that a monitored actor may have written by {@code forgottenThrough}
    */
   public record Finding(
-      long unmonitoredUntil, long likelyUntil, List<Recovered> forgotten, long forgottenThrough) {}
+      UnmonitoredWrites unmonitored, UnmonitoredWrites likely, List<Recovered> forgotten, long forgottenThrough) {}
 
   private final long generationMax;
   private final Deque<Generation> generations = new ArrayDeque<>();
@@ -81,12 +81,12 @@ public final class RecentStates {
             outline.extent().whole(),
             Slices.of(firstJoin),
             Slices.of(outline.retentionMicros()));
-    List<Recovered> recovered = List.of();
+    List<Recovered> recovered = new ArrayList<>();
     for (Announcement announcement : outline.announcements()) {
       if (announcement.kind() == Announcement.Kind.STATES_REACHED) {
         add(slice, announcement, isNew);
       } else if (announcement.kind() == Announcement.Kind.STATES_RECOVERED) {
-        recovered = Recovered.in(announcement);
+        recovered.addAll(Recovered.in(announcement));
       }
     }
     return explain(slice, recovered);
@@ -205,24 +205,24 @@ public final class RecentStates {
     Span hole = unseen.lastBy(slice + SLICES_OF_SKEW);
     long unseenThrough = hole == null ? 0 : Slices.lastMicro(hole.last() + 1);
     long lacksThrough = Math.max(droppedThrough, unseenThrough);
-    long until = 0;
-    long likelyUntil = 0;
+    var shown = new UnmonitoredWrites();
+    var likely = new UnmonitoredWrites();
     List<Recovered> forgotten = new ArrayList<>();
     for (Recovered recovery : recovered) {
       if (has(recovery.state())) {
         continue;
       }
       if (lacksThrough == 0 || lacksThrough < recovery.writtenSince()) {
-        until = Math.max(until, recovery.writtenBy());
+        shown.add(recovery.node(), recovery.writtenBy());
       } else {
         forgotten.add(recovery);
         // Only a fault leaves slices unseen, so wrong wall clocks give a healthy run no gap.
         if (droppedThrough < recovery.writtenSince()
             && unseenThrough < JournalAge.likelyWrittenSince(recovery.writtenSince())) {
-          likelyUntil = Math.max(likelyUntil, recovery.writtenBy());
+          likely.add(recovery.node(), recovery.writtenBy());
         }
       }
     }
-    return new Finding(until, likelyUntil, forgotten, lacksThrough);
+    return new Finding(shown, likely, forgotten, lacksThrough);
   }
 }

@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 final class TiedNodes {
   private final Groups groups = new Groups();
 
+  /** The same by associations alone, without what a journal or a hand-off may join. */
+  private final Groups associated = new Groups();
+
   /** A node that has not said what its ties are may have any. */
   private final IntSet spoken = new IntOpenHashSet(0);
 
@@ -18,9 +21,23 @@ final class TiedNodes {
 
   /** Returns whether two groups have become one. */
   boolean tie(int one, int other) {
+    boolean associates = associated.tie(one, other);
+    return join(one, other) || associates;
+  }
+
+  /** The same for a node that has run an entity or a persistent actor. */
+  boolean noteHost(int node) {
+    return join(node, Groups.HOSTS);
+  }
+
+  private boolean join(int one, int other) {
     boolean joins = groups.tie(one, other);
     changes += joins ? 1 : 0;
     return joins;
+  }
+
+  boolean areAssociated(int one, int other) {
+    return associated.of(one) == associated.of(other);
   }
 
   /** It grows whenever a node's group may have changed. */
@@ -52,6 +69,7 @@ final class TiedNodes {
   void drop(IntPredicate nodes) {
     doubt(nodes);
     groups.drop(nodes);
+    associated.drop(nodes);
     changes++;
   }
 
@@ -66,5 +84,18 @@ final class TiedNodes {
     for (int left = in.count(); left > 0; left--) {
       spoken.add(in.count());
     }
+  }
+
+  void writeAssociations(ByteWriter out) {
+    associated.write(out);
+  }
+
+  void readAssociations(ByteReader in) {
+    associated.read(in);
+  }
+
+  /** For a checkpoint that does not tell associations from other ties. */
+  void takeTiesForAssociations() {
+    groups.followers().forEach((int node) -> associated.tie(node, groups.of(node)));
   }
 }

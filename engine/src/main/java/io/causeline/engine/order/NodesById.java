@@ -96,4 +96,10 @@ public final class NodesById {
     return forgotten.mayHaveRun(from, to)
         || nodes.stream().anyMatch(node -> node.joinedAt() <= to && endedAt(node.id()) >= from);
   }
+
+  /** Null if the node or its service is unknown. */
+  public @Nullable String serviceOf(int id) {
+    NodeState node = get(id);
+    return node == null ? null : node.service();
+  }
 }

@@ -76,6 +76,17 @@ public final class Recoveries {
         graph, event, Relation.FOLLOWED_BY, clock - fall, to + fall, Recoveries::isWrite);
   }
 
+  /** Whether a path could go on from this record to a loss that the view ignores. */
+  static boolean mayLeaveView(Graph graph, Vertex record) {
+    return isWrite(record) || graph.coverage.isBeyondAssociations(record.node());
+  }
+
+  /** Whether a path could have come to this record from such a loss. It throws while it waits. */
+  static boolean mayEnterView(Graph graph, Vertex record, long writtenSince, long from, long to) {
+    return graph.coverage.isBeyondAssociations(record.node())
+        || isUnexplained(graph, record, writtenSince, from, to);
+  }
+
   static boolean isWrite(Vertex record) {
     return record.type.mark().writesJournal();
   }

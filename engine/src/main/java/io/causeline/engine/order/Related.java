@@ -148,6 +148,9 @@ public final class Related {
     if (future != null && (future.partial || mayLackLinks())) {
       doubt(Doubt.ORDER);
     }
+    if (doubt == null && mayPassIgnoredLoss()) {
+      doubt(Doubt.ORDER);
+    }
     if (doubt == null && !relation.causal() && mayHaveMissedTwin()) {
       doubt(Doubt.HAND_OFF);
     }
@@ -158,6 +161,18 @@ public final class Related {
   private boolean mayLackLinks() {
     return graph.coverage.lacksCauses(from, to)
         || (!relation.causal() && graph.coverage.idsHideHandOff(from, to));
+  }
+
+  /** A journal passes on no cause. */
+  private boolean mayPassIgnoredLoss() {
+    long skew = graph.skewSince(from);
+    Predicate<Vertex> leadsThere =
+        relation.causal()
+            ? record -> graph.coverage.isBeyondAssociations(record.node())
+            : future != null
+                ? record -> Recoveries.mayLeaveView(graph, record)
+                : record -> Recoveries.mayEnterView(graph, record, from, from - skew, to + skew);
+    return graph.coverage.ignoresLossSince(from - skew) && reached.records().anyMatch(leadsThere);
   }
 
   private boolean mayHaveMissedTwin() {

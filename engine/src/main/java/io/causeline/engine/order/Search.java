@@ -407,7 +407,13 @@ public final class Search {
 
   /** Null while more must be asked. */
   private @Nullable Order conclude() {
-
+    long back = backwardFront();
+    boolean exhausted = back == Long.MIN_VALUE;
+    boolean crossed = exhausted || forwardFront() - fall > back;
+    // Another service's loss matters only once a side has touched a way to it.
+    boolean ignoresLoss = crossed && graph.coverage.ignoresLossSince(since);
+    boolean mayEnter = ignoresLoss && backward.records().anyMatch(it -> Recoveries.mayEnterView(graph, it, earliest, since, to.clock + skew));
+    boolean mayLeave = ignoresLoss && forward.reached.records().anyMatch(it -> Recoveries.mayLeaveView(graph, it));
     // A crossing can lead to any node, so the loss of one that is not tied to these may count.
     boolean lossElsewhere =
         graph.coverage.anyNodeLacksRecords(begins, to.clock)
@@ -415,25 +421,24 @@ public final class Search {
     boolean lostWrite = crossings.mayHaveLostWrite() || crossings.lacksGuesses();
     boolean noLoss =
         !lostLink
+            && !mayEnter
             && !graph.coverage.lacksLinks(begins, to.clock)
             && !(lossElsewhere
                 && (crossings.hasReachedLoss(begins, to.clock) || lossCountsFor(to)));
     boolean nothingLost =
         noLoss
+            && !mayLeave
             && !forward.partial
             && !crossings.lacksReads
             && !crossings.lacksGuesses()
             && (!(lossElsewhere || lostWrite) || hasEndedWithNoWrite());
-    long back = backwardFront();
-    boolean exhausted = back == Long.MIN_VALUE;
-    boolean crossed = exhausted || forwardFront() - fall > back;
     boolean pastHasEnded = latestEntrance() == Long.MIN_VALUE && !lostWrite;
     if (crossed && !pastHasEnded && !writes.isEmpty()) {
       edges.addAll(writes);
       writes.clear();
       return null;
     }
-    List<Loss> killed = noLoss || lostLink ? List.of() : graph.coverage.onlyOwed(begins, to.clock);
+    List<Loss> killed = noLoss || lostLink || mayEnter ? List.of() : graph.coverage.onlyOwed(begins, to.clock);
     boolean mayBeWhole =
         pastIsWhole
             && (takingOver.isEmpty()
@@ -507,7 +512,7 @@ public final class Search {
   }
 
   private boolean lossCountsFor(Vertex end) {
-    return graph.coverage.seenFrom(end.node()).lacksRecords(begins, to.clock);
+    return graph.coverage.seenFromReached(end.node()).lacksRecords(begins, to.clock);
   }
 
   /** A path by exits and entrances must leave the forward side before it enters the other. */

@@ -173,7 +173,7 @@ final class SearchCrossings {
     return !nodesReached.isEmpty()
         && nodesReached
             .intStream()
-            .anyMatch(it -> graph.coverage.seenFrom(it).lacksRecords(from, to));
+            .anyMatch(it -> graph.coverage.seenFromReached(it).lacksRecords(from, to));
   }
 
   /** Whether an entrance that was reached may have a write that is lost, on whatever node. */

@@ -199,6 +199,10 @@ public final class Steps {
         }
       } else if (at.type.mark() == Mark.RECOVERED && goesOnUnderOtherName(graph, at, from, until)) {
         doubt = Doubt.HAND_OFF;
+      } else if (at.type.mark() == Mark.RECOVERED
+          && graph.coverage.ignoresLossSince(from)
+          && Recoveries.isUnexplained(graph, at, from, from, until)) {
+        doubt = Doubt.LOSS;
       }
     }
     Collections.reverse(steps);

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
@@ -41,7 +42,7 @@ final class Delivery {
   private @Nullable SteppedActors stepped;
 
   /** Until when its recoveries show a writer with no agent, or 0. */
-  long unmonitoredUntil;
+  final UnmonitoredWrites unmonitored = new UnmonitoredWrites();
 
   /** These three are {@link JournalWriters}'s. */
   RecentStates.@Nullable Finding recoveries;

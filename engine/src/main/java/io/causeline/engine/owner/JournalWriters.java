@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
@@ -41,8 +42,8 @@ final class JournalWriters {
   private final StateLoans loans;
   private final Budget waiting = new Budget(WAIT_MICROS_PER_SECOND, SECONDS_SAVED);
 
-  /** The time until which the archives have shown such a writer at work, or 0. */
-  private long shownUntil;
+  /** What the archives have shown of such writers. */
+  private final UnmonitoredWrites shown = new UnmonitoredWrites();
 
   /** One question is open at a time, and slices wait for it no longer than this. */
   private long awaitedUntil;
@@ -62,18 +63,18 @@ final class JournalWriters {
     this.loans = loans;
   }
 
-  /** Returns false while the slice must wait. Otherwise it has its {@code unmonitoredUntil}. */
+  /** Returns false while the slice must wait. Otherwise it has its {@code unmonitored}. */
   boolean settle(Delivery slice, Situation situation) {
     RecentStates.Finding found = explain(slice, situation);
-    slice.unmonitoredUntil =
-        Math.max(slice.unmonitoredUntil, Math.max(found.unmonitoredUntil(), shownUntil));
+    slice.unmonitored.addAll(found.unmonitored());
+    slice.unmonitored.addAll(shown);
     if (found.forgotten().isEmpty()) {
       return true;
     }
     if (loans.isAwaited(situation.now()) && thatCount(slice, found).findAny().isPresent()) {
       return false;
     }
-    slice.unmonitoredUntil = Math.max(slice.unmonitoredUntil, found.likelyUntil());
+    slice.unmonitored.addAll(found.likely());
     if (!slice.writersAreAsked && situation.now() >= awaitedUntil) {
       slice.writersAreAsked = true;
       ask(worthAsking(slice, found), found.forgottenThrough(), situation);
@@ -94,11 +95,12 @@ final class JournalWriters {
     return found;
   }
 
-  /** Only the latest write counts, and only if some window can reach back to it. */
+  /** Only a node's latest counts, and only if some window can reach back to it. */
   private Stream<Recovered> thatCount(Delivery slice, RecentStates.Finding found) {
     long start = Slices.firstMicro(slice.slice());
-    long after = Math.max(slice.unmonitoredUntil, start - Math.min(start, plan.reachMicros()));
-    return found.forgotten().stream().filter(state -> state.writtenBy() > after);
+    long after = start - Math.min(start, plan.reachMicros());
+    return found.forgotten().stream().filter(state -> state.writtenBy() > after)
+        .filter(state -> state.writtenBy() > slice.unmonitored.latestOf(it -> it == state.node()));
   }
 
   private List<Recovered> worthAsking(Delivery slice, RecentStates.Finding found) {
@@ -128,13 +130,13 @@ final class JournalWriters {
         situation,
         (reply, at) -> {
           waiting.spend(at - deadline, at);
-          shownUntil = Math.max(shownUntil, unwrittenUntil(asked, reply, last));
+          unwritten(asked, reply, last).forEach(state -> shown.add(state.node(), state.writtenBy()));
           awaitedUntil = awaitedUntil == deadline ? 0 : awaitedUntil;
         });
   }
 
-  /** The latest time of those that no slice has a write of, though all that could are archived. */
-  private long unwrittenUntil(List<Recovered> asked, Reply reply, long lastSlice) {
+  /** Those that no slice has a write of, though all that could are archived. */
+  private Stream<Recovered> unwritten(List<Recovered> asked, Reply reply, long lastSlice) {
     LongSet written = new LongOpenHashSet();
     reply.records.stream()
         .filter(mark -> mark.type.mark().hasJournalState() && mark.type.handsOver())
@@ -146,9 +148,6 @@ final class JournalWriters {
                 reply.holdings.cover(
                     Slices.of(Math.max(state.writtenSince(), roster.firstJoin())),
                     Math.min(lastSlice, Slices.of(state.writtenBy())),
-                    node -> false))
-        .mapToLong(Recovered::writtenBy)
-        .max()
-        .orElse(0);
+                    node -> false));
   }
 }

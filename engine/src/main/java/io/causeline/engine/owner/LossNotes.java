@@ -41,11 +41,12 @@ final class LossNotes {
   }
 
   void take(Delivery delivery) {
+    scope.coverage.noteServices(roster::serviceOf);
     noteLosses(delivery.outline);
     noteFalls(delivery);
     Coverage coverage = scope.coverage;
     coverage.noteOutages(roster.outages());
-    coverage.noteUnmonitoredWrite(delivery.unmonitoredUntil);
+    coverage.noteUnmonitoredWrites(delivery.unmonitored);
     coverage.fates().add(delivery.outline.fates());
   }
 

@@ -25,6 +25,8 @@ final class Snapshots {
   /** Each earlier format must still be read, here or by {@link OldCheckpoints}. */
   static final int FORMAT_VERSION = 19;
 
+  private static final int FORMAT_WITHOUT_SCOPES = 18;
+
   /** No release wrote it. */
   private static final int FORMAT_UNREAD = 17;
 
@@ -79,6 +81,7 @@ final class Snapshots {
     pass.writePosition(out);
     pass.scope.coverage.write(out);
     pass.scope.coverage.standstills.write(out);
+    pass.scope.coverage.writeForScopes(out);
     // Each version of the rules brings types of its own, so only those in use are named.
     var used = new RowSurvey(plan.slots().size());
     ByteWriter rows = ByteWriter.paged();
@@ -189,6 +192,7 @@ final class Snapshots {
     if (format > FORMAT_WITHOUT_STANDSTILLS) {
       coverage.standstills.read(in);
     }
+    coverage.readForScopes(format > FORMAT_WITHOUT_SCOPES ? in : null);
     return coverage;
   }
 }

@@ -155,7 +155,9 @@ public final class Route {
   static boolean fits(Slot slot, Pattern pattern, RecordType type) {
     Role role = type.role;
     Shape shape = type.shape;
-    if (shape != null && isUnrecorded(pattern, shape)) {
+    if (!slot.selector.services().include(role.service())) {
+      return false;
+    } else if (shape != null && isUnrecorded(pattern, shape)) {
       return pattern.kind() == type.event() && shape.planVersion() >= slot.since;
     }
     String kind = pattern.actor().kind();

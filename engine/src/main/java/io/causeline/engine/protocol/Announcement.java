@@ -63,7 +63,7 @@ public record Announcement(
     UNREADABLE_KEY,
     /** The numbered alternative of the subject's slot has matched an event. */
     MATCHED,
-    /** An order could pass between the node and the numbered one. */
+    /** Associations join the node and the numbered one. */
     TIED,
     /**
      * The node has said what all its ties are, and this slice's announcements hold them. The number
@@ -85,7 +85,7 @@ public record Announcement(
     CAN_PERSIST,
     /** Actors wrote or stopped with so many states. Unless they are too many, the key has them. */
     STATES_REACHED,
-    /** Actors recovered. The key has some of those states, as {@link Recovered} lays them out. */
+    /** The node's actors recovered. The key has some of those states, as {@link Recovered} lays them out. */
     STATES_RECOVERED,
     /** The numbered one of the {@link Channels} was written. */
     CHANNEL_WRITTEN,
@@ -118,7 +118,9 @@ public record Announcement(
     /** Cluster time stood still for up to so many microseconds in this time. */
     STANDSTILL,
     /** A JVM has a class or an entity type whose name in the rules has the number as its code. */
-    FOUND_NAME
+    FOUND_NAME,
+    /** The node, or one that is tied to it, has run an entity or a persistent actor. */
+    HOSTS
   }
 
   /** One that tells of no missing or lost records. */

@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A state of a journal that an actor has recovered, as an announcement names it.
  *
+ * @param node the actor's
  * @param writtenSince 0 if the journal does not say when it was written
  */
-public record Recovered(long state, long writtenSince, long writtenBy) {
+public record Recovered(int node, long state, long writtenSince, long writtenBy) {
   private static final int VALUES = 3;
 
   public void addTo(List<@Nullable Object> key) {
@@ -22,6 +23,7 @@ public record Recovered(long state, long writtenSince, long writtenBy) {
     for (int at = 0; at < announcement.key().size(); at += VALUES) {
       all.add(
           new Recovered(
+              announcement.node(),
               announcement.numberAt(at),
               announcement.numberAt(at + 1),
               announcement.numberAt(at + 2)));

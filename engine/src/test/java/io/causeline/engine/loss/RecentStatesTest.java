@@ -24,13 +24,13 @@ class RecentStatesTest {
   private static final long LAST = 2_000;
   private static final long KEPT_MICROS = 60_000_000;
   private static final int WRITES = 3;
-  private static final Recovered FOREIGN = new Recovered(-1, 0, Slices.firstMicro(LAST));
+  private static final Recovered FOREIGN = new Recovered(1, -1, 0, Slices.firstMicro(LAST));
 
   @Test
   void noMonitoredWriteIsTakenForAnothersWhateverWasMissedDroppedOrLent() {
     for (int seed = 0; seed < 200; seed++) {
       for (RecentStates monitor : run(new Random(seed), true)) {
-        assertThat(monitor.explain(LAST, allWrites()).unmonitoredUntil()).as("%d", seed).isZero();
+        assertThat(monitor.explain(LAST, allWrites()).unmonitored().latest()).as("%d", seed).isZero();
       }
     }
   }
@@ -42,11 +42,11 @@ class RecentStatesTest {
       for (RecentStates monitor : monitors) {
         for (RecentStates other : monitors) {
           while (monitor.borrow(other.lend(monitor.wanted()))) {
-            assertThat(monitor.explain(LAST, allWrites()).unmonitoredUntil()).isZero();
+            assertThat(monitor.explain(LAST, allWrites()).unmonitored().latest()).isZero();
           }
         }
         assertThat(monitor.explain(LAST, allWrites()).forgotten()).isEmpty();
-        assertThat(monitor.explain(LAST, List.of(FOREIGN)).unmonitoredUntil()).isPositive();
+        assertThat(monitor.explain(LAST, List.of(FOREIGN)).unmonitored().latest()).isPositive();
       }
     }
   }
@@ -58,9 +58,9 @@ class RecentStatesTest {
       monitor.take(outline(slice, slice == FIRST + 3 ? FIRST : slice), Slices.firstMicro(FIRST));
     }
     long written = Slices.firstMicro(FIRST + 3);
-    var recovered = new Recovered(state(FIRST, 0), written, written);
+    var recovered = new Recovered(1, state(FIRST, 0), written, written);
 
-    assertThat(monitor.explain(LAST, List.of(recovered)).unmonitoredUntil()).isZero();
+    assertThat(monitor.explain(LAST, List.of(recovered)).unmonitored().latest()).isZero();
   }
 
   @Test
@@ -82,9 +82,9 @@ class RecentStatesTest {
 
     assertThat(away.lend(away.wanted())).isEmpty();
     while (away.borrow(other.lend(away.wanted()))) {
-      assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isZero();
+      assertThat(away.explain(LAST, allWrites()).unmonitored().latest()).isZero();
     }
-    assertThat(away.explain(LAST, List.of(FOREIGN)).unmonitoredUntil()).isPositive();
+    assertThat(away.explain(LAST, List.of(FOREIGN)).unmonitored().latest()).isPositive();
   }
 
   @Test
@@ -129,7 +129,7 @@ class RecentStatesTest {
 
   private static List<Recovered> allWrites() {
     return LongStream.rangeClosed(FIRST, LAST)
-        .mapToObj(at -> new Recovered(state(at, 0), Slices.firstMicro(at), Slices.lastMicro(at)))
+        .mapToObj(at -> new Recovered(1, state(at, 0), Slices.firstMicro(at), Slices.lastMicro(at)))
         .toList();
   }
 
@@ -187,16 +187,16 @@ class RecentStatesTest {
     while (away.borrow(other.lend(away.wanted()))) {
       assertThat(other.takeAdditions()).isEmpty();
     }
-    assertThat(away.explain(LAST, allWrites()).unmonitoredUntil())
+    assertThat(away.explain(LAST, allWrites()).unmonitored().latest())
         .as("while no monitor has read those writes")
-        .isEqualTo(other.explain(LAST, allWrites()).unmonitoredUntil());
+        .isEqualTo(other.explain(LAST, allWrites()).unmonitored().latest());
 
     for (long slice = 1100; slice < 1200; slice++) {
       other.take(outline(slice, slice), Slices.firstMicro(FIRST));
     }
-    assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isPositive();
+    assertThat(away.explain(LAST, allWrites()).unmonitored().latest()).isPositive();
     away.addToLoan(other.takeAdditions());
-    assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isZero();
+    assertThat(away.explain(LAST, allWrites()).unmonitored().latest()).isZero();
     assertThat(away.explain(LAST, allWrites()).forgotten()).isEmpty();
   }
 }

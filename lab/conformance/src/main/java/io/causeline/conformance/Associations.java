@@ -12,7 +12,9 @@ import java.util.stream.IntStream;
 /** What one node says of the nodes that it has talked to. It says each as late as it may. */
 final class Associations {
   private final Map<Integer, Long> since = new TreeMap<>();
-  private final boolean hostsEntities;
+  private final Recording recording;
+  private final int node;
+  private boolean hostsEntities;
   private final Systems systems;
   private final Removal removal;
   private int peersTold = -1;
@@ -20,6 +22,8 @@ final class Associations {
   private boolean repeatsParting;
 
   Associations(Recording recording, int node, Systems systems, Removal removal) {
+    this.recording = recording;
+    this.node = node;
     this.systems = systems;
     this.removal = removal;
     for (int receiver = 1; receiver <= recording.nodes.size(); receiver++) {
@@ -33,7 +37,25 @@ final class Associations {
       }
     }
     // The contract takes a node not to start its very first entity inside a loss.
-    hostsEntities = recording.nodes.get(node - 1).stream().anyMatch(Systems::isEntity);
+    hostsEntities = hasEntity(node);
+  }
+
+  private boolean hasEntity(int id) {
+    return recording.nodes.get(id - 1).stream().anyMatch(Systems::isEntity);
+  }
+
+  /**
+   * Nodes between which entities move are members of one cluster, and so associated.
+   *
+   * @param hostsOthers whether it also has entities of its own, which the run leaves out
+   */
+  void beInCluster(boolean hostsOthers) {
+    for (int other = 1; hostsEntities && other <= recording.nodes.size(); other++) {
+      if (other != node && hasEntity(other)) {
+        since.put(other, 0L);
+      }
+    }
+    hostsEntities |= hostsOthers;
   }
 
   void tellIfDue(BatchWriter writer, long watermark) {

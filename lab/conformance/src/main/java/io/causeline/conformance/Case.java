@@ -69,6 +69,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addBacklog(seed, twists);
     Twist.addLateNodes(seed, twists);
     Twist.addLongMailboxes(seed, twists);
+    Twist.addScopes(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -144,7 +145,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     }
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
-    var verifier = new Verifier(truth, tolerance).confirming(recording.confirmations);
+    var verifier = new Verifier(truth, tolerance).confirming(recording.confirmations).serving(agents.services.byName);
     Outcome outcome =
         verifier.check(
             ruleSet, edits == null ? claims : edits.ofLast(claims), Disguise.key(), verdicts::add);
@@ -183,9 +184,11 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
             .toList();
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(own).ifPresent(faults::add);
     LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts).ifPresent(faults::add);
+    boolean historyIsHidden = twists.contains(Twist.SCOPES) && agents.services.hideBeginning(truth);
     claims.gaps().stream()
+        .filter(gap -> !(historyIsHidden && gap.cause() == Cause.OUTSIDE_HISTORY))
         .filter(
-            gap -> isNeedless(gap, ruleSet) || agents.container.isNeedless(gap, ruleSet, twists))
+            gap -> isNeedless(gap, ruleSet) || agents.container.isNeedless(gap, ruleSet, twists) || (!changesRules() && agents.services.isOnlyOfOthers(gap)))
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     return new Result(outcome, faults, claims);
@@ -268,6 +271,11 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       return false;
     }
     return harmful.isEmpty() || (HASHED.containsAll(harmful) && !meetsHashedId());
+  }
+
+  /** A rule that has ended gets every loss of its time, since its services are not kept. */
+  private boolean changesRules() {
+    return Edits.areIn(twists) || twists.contains(Twist.REMOVED_RULES);
   }
 
   /** A pattern that expects a plain id cannot tell whether an actor with a hashed one matches. */

@@ -43,6 +43,8 @@ final class Owed {
   private final RuleSet rules;
   private final @Nullable Edits edits;
   private final String lostNode;
+  private final boolean lostNodeIsOutOfScope;
+  private final boolean historyIsHidden;
   private final long lostFrom;
   private final long end;
   private final List<Report> suspects;
@@ -59,6 +61,8 @@ final class Owed {
     edits = agents.edits;
     end = agents.end;
     lostNode = "n" + agents.faulty;
+    lostNodeIsOutOfScope = agents.services.isOutOfScope(lostNode);
+    historyIsHidden = twists.contains(Twist.SCOPES) && agents.services.hideBeginning(truth);
     lostFrom =
         agents.arrivals.stream()
             .filter(arrival -> arrival.node() == agents.faulty)
@@ -92,7 +96,9 @@ final class Owed {
         verdict instanceof Violated found ? rule.clauses().get(found.clause() - 1) : null;
     boolean unreported = verdict instanceof Violated found && !found.reported();
     boolean notInTime = verdict instanceof Violated found && !found.inTime();
-    if (!harmful.isEmpty() && Twist.DELAYS.containsAll(harmful)) {
+    if (historyIsHidden && rule.history() != null) {
+      return null;
+    } else if (!harmful.isEmpty() && Twist.DELAYS.containsAll(harmful)) {
       return unreported ? "not checked late" : null;
     } else if (edits != null && harmful.size() == 1) {
       boolean owed =
@@ -130,11 +136,12 @@ final class Owed {
 
   /** A lost node may have written or read any crossing. */
   private boolean ignoresUnrelatedNodes(Clause clause, Verdict verdict) {
-    return clause.relation() != Relation.CONCURRENT_WITH
+    return (clause.relation() != Relation.CONCURRENT_WITH || (lostNodeIsOutOfScope && beforeWrite.isEmpty()))
         && !afterLostNode.contains(verdict.micros())
         && !(clause.relation().forward() && beforeWrite.contains(verdict.micros()))
         && !isKnownToGiveUp(clause)
-        && (clause.relation().backward()
+        && (lostNodeIsOutOfScope
+            || clause.relation().backward()
             || clause.withinMicros() != Clause.NONE
             || clause.withinSteps() != Clause.NONE);
   }

@@ -137,7 +137,15 @@ enum Twist {
   /** Each node's batches are once 2 to 8 s late. The monitors wait as long as real ones do. */
   LATE_NODES(false),
   /** Entities work through old messages, which newer ones overtake, and every rule counts steps. */
-  LONG_MAILBOXES(false);
+  LONG_MAILBOXES(false),
+  /**
+   * Nodes are of several services, and the rules apply to two. An unrelated node of another service
+   * says that it hosts entities.
+   */
+  SCOPES(false);
+
+  /** The trillion seeds from here on draw {@link #SCOPES}. */
+  static final long FIRST_SCOPE = 11_000_000_000_000L;
 
   /** The trillion seeds from here on draw {@link #LONG_MAILBOXES}. */
   static final long FIRST_MAILBOX = 9_000_000_000_000L;
@@ -186,7 +194,8 @@ enum Twist {
           CLUSTERS,
           BACKLOG,
           LATE_NODES,
-          LONG_MAILBOXES);
+          LONG_MAILBOXES,
+          SCOPES);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, STUCK_STEPS);
@@ -361,6 +370,18 @@ enum Twist {
       // Its rules join an id with a key, so both must be hashed alike.
       twists.removeAll(Set.of(HOT_KEY, HASH_ADDED, HASHED_IDS, WRONG_KEY));
       twists.add(LONG_MAILBOXES);
+    }
+  }
+
+  /** Two in three of these cases have one death and no other fault, so that verdicts are owed. */
+  static void addScopes(long seed, Set<Twist> twists) {
+    if (seed >= FIRST_SCOPE && seed < FIRST_SCOPE + 1_000_000_000_000L) {
+      var dice = new Dice(seed, "scopes");
+      if (dice.percent(65)) {
+        twists.retainAll(HARMLESS);
+        twists.add(dice.pick(List.of(UNRELATED_DEATH, UNRELATED_DEATH, NEIGHBOUR_DEATH, KILLED_NODE)));
+      }
+      twists.addAll(List.of(SCOPES, TIES));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.verifier;
 
+import io.causeline.rules.Services;
 import io.causeline.rules.Condition;
 import io.causeline.rules.FieldPattern;
 import io.causeline.rules.Pattern;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Matcher {
   private final Run run;
   private final Fields fields;
+  private final Services services;
   private final List<Alternative> alternatives = new ArrayList<>();
 
   /** By an event's shape, whether any alternative could match it. */
@@ -48,6 +50,7 @@ final class Matcher {
   Matcher(Kinds actorKinds, Selector selector) {
     run = actorKinds.run();
     fields = actorKinds.fields();
+    services = selector.services();
     untyped = Math.max(run.schema.messages().size(), run.schema.kinds().size());
     for (Pattern pattern : selector.alternatives()) {
       int[][] fieldsByType = new int[untyped + 1][];
@@ -73,6 +76,9 @@ final class Matcher {
   /** Each way in which the event fits, with its variables added to a copy of {@code given}. */
   List<Match> matches(int event, @Nullable Object[] given) {
     List<Match> matches = new ArrayList<>(alternatives.size());
+    if (!services.isAll() && !services.include(run.services.get(run.nodeName(event)))) {
+      return matches;
+    }
     int life = run.life(event);
     for (Alternative alternative : alternatives) {
       int[] places = alternative.fieldsByType[Math.min(run.type(event), untyped)];

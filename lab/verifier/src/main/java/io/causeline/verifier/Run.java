@@ -56,6 +56,10 @@ final class Run {
   final long endMicros;
   final long clockErrorMicros;
   long longestConfirmation;
+
+  /** By the node's name, where it is known. */
+  Map<String, String> services = Map.of();
+
   private Map<Verifier.Write, Long> confirmations = Map.of();
 
   /** Kind, flags, and the message's type or a start's actor kind. */

@@ -54,6 +54,12 @@ public final class Verifier {
     return this;
   }
 
+  /** Says which service each node is, by its name. The log does not. */
+  public Verifier serving(Map<String, String> services) {
+    desk.run().services = services;
+    return this;
+  }
+
   /** The last moment at which any node ran, in microseconds on the log's clock. */
   public long endMicros() {
     return desk.run().endMicros;

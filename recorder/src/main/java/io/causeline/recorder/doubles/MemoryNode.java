@@ -83,6 +83,11 @@ public final class MemoryNode {
     application.forksAre(sends);
   }
 
+  /** Call it before the first record. */
+  public synchronized void setService(String service) {
+    encoder.setService(service);
+  }
+
   public Recorder recorder() {
     return recorder;
   }

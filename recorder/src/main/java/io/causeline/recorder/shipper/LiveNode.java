@@ -381,6 +381,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
               unrecordedSince(clock),
               spool.capacity(),
               this::store);
+      encoder.setService(deploy().service());
       recordUnder(plan, encoder);
     }
   }

@@ -2,7 +2,9 @@
 // Only parentheses recurse, so bounding their depth before parsing bounds the stack.
 grammar Rules;
 
-file        : (show | kindDeclaration | hashing | labels | unmonitored | ruleBlock)* EOF ;
+file        : (services | show | kindDeclaration | hashing | labels | unmonitored | ruleBlock)*
+              EOF ;
+services    : 'applies' 'to' 'service' STRING (',' STRING)* ;
 show        : 'show' fieldPath (',' fieldPath)* ;
 kindDeclaration : 'actor' kind '=' by=('name' | 'path' | 'class') (STRING | type) ;
 hashing     : 'hash' ('field' fieldPath (',' fieldPath)* | 'actor' kind (',' kind)*) ;
@@ -55,7 +57,7 @@ signed      : minus='-'? (name | literal | '(' condition ')') ;
 word        : name | keyword ;
 name        : IDENTIFIER | 'name' | 'path' | 'class' | 'field' | 'hash' | 'show' | 'actor' | 'from'
             | 'by' | 'with' | 'cause' | 'letter' | 'never' | 'persists' | 'leaves' | 'unhandled'
-            | 'label' | 'shadow' | 'unmonitored' ;
+            | 'label' | 'shadow' | 'unmonitored' | 'applies' | 'to' | 'service' ;
 keyword     : 'rule' | 'history' | 'until' | 'when' | 'then' | 'must' | 'not' | 'be' | 'preceded'
             | 'caused' | 'followed' | 'concurrent' | 'distinct' | 'of' | 'within' | 'unless'
             | 'between' | 'through' | 'sends' | 'receives' | 'starts' | 'stops' | 'fails' | 'dead'

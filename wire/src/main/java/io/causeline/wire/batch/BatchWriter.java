@@ -40,6 +40,11 @@ public final class BatchWriter {
     this.node = node;
   }
 
+  /** Gives every role the node's service, if that is known. Call it before the first record. */
+  public void setService(@Nullable String service) {
+    body.legend.service = service == null ? "" : service;
+  }
+
   /** Goes on after another writer's batch. See also {@link #restoreOpenSteps}. */
   public BatchWriter(BatchHeader previous) {
     node = previous.node();
@@ -48,10 +53,11 @@ public final class BatchWriter {
 
   /** Writes what another writer needs, beside the latest batch's header, to go on from here. */
   public void saveOpenSteps(ByteWriter out) {
-    tentative.save(out);
+    tentative.save(out.text(body.legend.service));
   }
 
   public void restoreOpenSteps(ByteReader in) {
+    body.legend.service = in.text();
     tentative.restore(in);
   }
 

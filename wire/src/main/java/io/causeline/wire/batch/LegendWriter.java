@@ -59,6 +59,9 @@ final class LegendWriter {
     }
   }
 
+  /** That of every role. It is set before the first is numbered. */
+  String service = "";
+
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final List<Text> roles = new ArrayList<>();
   private final List<Text> shapes = new ArrayList<>();
@@ -94,7 +97,7 @@ final class LegendWriter {
       return known;
     }
     ByteWriter out = new ByteWriter();
-    role.write(out);
+    role.ofService(service).write(out);
     return numberOf(new Text(role, out), roles);
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.engine.slice.link;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.wire.JournalAge;
@@ -18,40 +20,43 @@ final class JournalAnnouncements {
     long to;
     long count;
 
-    /** Returns whether there is room for the mark's values. */
-    boolean add(long clock, int most) {
+    /** Returns how many marks it has had. */
+    long add(long clock) {
       from = Math.min(from, clock);
       to = Math.max(to, clock);
-      return ++count <= most;
+      return ++count;
     }
 
-    void addTo(List<Announcement> all, Announcement.Kind kind) {
+    void addTo(List<Announcement> all, Announcement.Kind kind, int node) {
       if (count > 0) {
-        all.add(new Announcement(kind, 0, from, to, "", "", count, values));
+        all.add(new Announcement(kind, node, from, to, "", "", count, values));
       }
     }
   }
 
   private final Gathered reached = new Gathered();
-  private final Gathered recovered = new Gathered();
+  private final Map<Integer, Gathered> recoveredByNode = new TreeMap<>();
+  private int recoveries;
 
   void reached(long state, long clock) {
-    if (reached.add(clock, REACHED_MAX)) {
+    if (reached.add(clock) <= REACHED_MAX) {
       reached.values.add(state);
     }
   }
 
-  void recovered(long state, long clock, long ageMillis) {
-    if (recovered.add(clock, RECOVERED_MAX)) {
+  void recovered(int node, long state, long clock, long ageMillis) {
+    Gathered recovered = recoveredByNode.computeIfAbsent(node, unused -> new Gathered());
+    recovered.add(clock);
+    if (++recoveries <= RECOVERED_MAX) {
       long by = JournalAge.writtenBy(clock, ageMillis);
       long since = JournalAge.writtenSince(clock, ageMillis);
-      new Recovered(state, since, by).addTo(recovered.values);
+      new Recovered(node, state, since, by).addTo(recovered.values);
     }
   }
 
   /** A recovery may read a write of its own slice, so those come first. */
   void addTo(List<Announcement> all) {
-    reached.addTo(all, Announcement.Kind.STATES_REACHED);
-    recovered.addTo(all, Announcement.Kind.STATES_RECOVERED);
+    reached.addTo(all, Announcement.Kind.STATES_REACHED, 0);
+    recoveredByNode.forEach((node, its) -> its.addTo(all, Announcement.Kind.STATES_RECOVERED, node));
   }
 }

@@ -378,7 +378,7 @@ public final class Linker {
       announcements.journals.reached(state, clock);
     } else {
       long age = records.field(position, 2) instanceof Long millis ? millis : 0;
-      announcements.journals.recovered(state, clock, age);
+      announcements.journals.recovered(Stamp.node(records.id(position)), state, clock, age);
       // It may continue an actor of another name, whose steps count too.
       for (String kind : handling.countedKinds) {
         long address = RecordType.address(kind, records.idCode(position));

@@ -20,6 +20,7 @@ final class TieAnnouncements {
 
   private final List<Announcement> words = new ArrayList<>();
   private final Groups groups = new Groups();
+  private final IntSet hosts = new IntOpenHashSet(0);
 
   /** The ids that are tied to the next one. A run that many nodes name is then walked only once. */
   private final BitSet tiedToNext = new BitSet();
@@ -44,7 +45,7 @@ final class TieAnnouncements {
     if (notice instanceof Notice.Ties ties) {
       List.of(ties.inTouch(), ties.parted(), ties.removed()).forEach(peers -> tie(header, peers));
       if (ties.hostsEntities()) {
-        groups.tie(node, Groups.HOSTS);
+        hosts.add(node);
       }
       missing.intStream().filter(ties.removed()::contains).forEach(peer -> part(peer, 0, true));
       words.add(
@@ -97,6 +98,7 @@ final class TieAnnouncements {
     for (int node : groups.followers()) {
       all.add(announcement(Announcement.Kind.TIED, node, tiedAt, groups.of(node)));
     }
+    hosts.intStream().map(groups::of).distinct().forEach(node -> all.add(announcement(Announcement.Kind.HOSTS, node, tiedAt, 0)));
     partedBy
         .int2LongEntrySet()
         .removeIf(it -> it.getLongValue() == 0 && silent.contains(it.getIntKey()));

@@ -165,6 +165,11 @@ public final class Encoder {
     oldestPlanInBatch = planVersion;
   }
 
+  /** Call it before the first record. */
+  public void setService(@Nullable String service) {
+    writer.setService(service);
+  }
+
   /** Tells the application to record under this plan, unless the node is switched off. */
   public void use(CapturePlan plan, KeyedHash hash, boolean off) {
     assigned = segment.nextAssignment();

@@ -1,0 +1,62 @@
+package io.causeline.conformance;
+
+import io.causeline.truth.Truth;
+import io.causeline.truth.EventKind;
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Which service each node says that it is, under {@link Twist#SCOPES}. Nodes count from 1. */
+final class NodeServices {
+  static final String DECLARATION = "applies to service \"docks\", \"customs\"\n";
+  private static final String OTHER = "billing";
+
+  /** By the node's name. It lacks those that do not say. */
+  final Map<String, String> byName = new HashMap<>();
+
+  NodeServices(long seed, Set<Twist> twists, int nodes) {
+    var dice = new Dice(seed, "services");
+    for (int node = 1; node <= nodes && twists.contains(Twist.SCOPES); node++) {
+      String service =
+          node == nodes && dice.percent(70)
+              ? OTHER
+              : dice.pick(List.of("docks", "docks", "docks", "docks", "customs", "customs", OTHER, ""));
+      if (!service.isEmpty()) {
+        byName.put("n" + node, service);
+      }
+    }
+  }
+
+  @Nullable String of(int node) {
+    return byName.get("n" + node);
+  }
+
+  boolean isOutOfScope(String node) {
+    return OTHER.equals(byName.get(node));
+  }
+
+  /** Whether a key's history begins where the rules do not look, which makes it untrue for them. */
+  boolean hideBeginning(Truth truth) {
+    boolean[] found = {false};
+    truth.forEachInCausalOrder(
+        event ->
+            found[0] |=
+                event.message() != null
+                    && event.message().simpleName().equals("Open")
+                    && event.kind() != EventKind.RECEIVE
+                    && isOutOfScope(event.node().name()));
+    return found[0];
+  }
+
+  /** No node that the gap names can have had a trigger. */
+  boolean isOnlyOfOthers(Gap gap) {
+    return gap.cause() != Cause.RULE_CHANGED
+        && gap.nodes() != null
+        && !gap.nodes().isEmpty()
+        && gap.nodes().stream().allMatch(this::isOutOfScope);
+  }
+}

@@ -1,0 +1,25 @@
+package io.causeline.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random runs, rules and faults, in which the rules apply to only some nodes' services.
+ */
+class ScopesAgreeWithVerifierTest {
+  static LongStream seeds() {
+    return LongStream.range(Twist.FIRST_SCOPE, Twist.FIRST_SCOPE + 40);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onARandomCase(long seed) {
+    Case drawn = Case.of(seed);
+
+    assertThat(drawn.twists()).contains(Twist.SCOPES);
+    assertThat(drawn.run().faults()).as("%s", drawn.rules()).isEmpty();
+  }
+}
