@@ -192,14 +192,14 @@ public final class Coverage {
 
   /** No event of another service is the slot's, however its node is joined to the seer. */
   private boolean hidesEvents(Hidden hidden, Slot slot, int seer, long from, long to) {
-    Services wanted = slot.selector.services();
-    if (wanted.isAll()) {
-      return touches(hidden, seer, from, to);
+    if (!known.losses.hide(hidden, from, to)) {
+      return false;
     }
-    IntPredicate isOwn = node -> wanted.include(known.services.apply(node));
-    return known.losses.hide(hidden, from, to)
-        && known.losses.hide(
-            hidden, from, to, seer == EVERYWHERE ? isOwn : isOwn.and(seenFrom(seer).countingSince(from)));
+    Services wanted = slot.selector.services();
+    IntPredicate isOwn = node -> wanted.isAll() || wanted.include(known.services.apply(node));
+    return seer == EVERYWHERE
+        ? wanted.isAll() || known.losses.hide(hidden, from, to, isOwn)
+        : known.losses.hide(hidden, from, to, isOwn.and(seenFrom(seer).countingSince(from)));
   }
 
   /** A JVM may have run and ended unheard in an outage. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.wire.EventKind;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
@@ -78,7 +79,7 @@ public final class Recoveries {
 
   /** Whether a path could go on from this record to a loss that the view ignores. */
   static boolean mayLeaveView(Graph graph, Vertex record) {
-    return isWrite(record) || graph.coverage.isBeyondAssociations(record.node());
+    return isWrite(record) || record.type.event() == EventKind.PERSIST || graph.coverage.isBeyondAssociations(record.node());
   }
 
   /** Whether a path could have come to this record from such a loss. It throws while it waits. */

@@ -412,8 +412,9 @@ public final class Search {
     boolean crossed = exhausted || forwardFront() - fall > back;
     // Another service's loss matters only once a side has touched a way to it.
     boolean ignoresLoss = crossed && graph.coverage.ignoresLossSince(since);
-    boolean mayEnter = ignoresLoss && backward.records().anyMatch(it -> Recoveries.mayEnterView(graph, it, earliest, since, to.clock + skew));
     boolean mayLeave = ignoresLoss && forward.reached.records().anyMatch(it -> Recoveries.mayLeaveView(graph, it));
+    boolean mayEnter = ignoresLoss && (mayLeave || !hasEndedWithNoWrite() || forward.partial) && backward.records().anyMatch(it -> Recoveries.mayEnterView(graph, it, earliest, since, to.clock + skew));
+
     // A crossing can lead to any node, so the loss of one that is not tied to these may count.
     boolean lossElsewhere =
         graph.coverage.anyNodeLacksRecords(begins, to.clock)
@@ -476,6 +477,9 @@ public final class Search {
       return unsure && !(nothingLost && hasWholeFuture())
           ? Order.unknown(Doubt.HAND_OFF)
           : refused != null ? Order.unknown(refused) : Order.NO;
+    }
+    if (mayEnter && !mayLeave && asksForRestOfFuture()) {
+      return null;
     }
     Doubt missing =
         old && (lostLink || forward.partial) && !graph.coverage.lacksLinks(from.clock, to.clock)
