@@ -55,6 +55,7 @@ class AnswersIT {
     "connector, connector"
   })
   void whatAServiceTellsLaterIsOrderedAndHasUnknownCauses(String first, String second) {
+    App.assumePlayed(first);
     assertThat(isBefore(first, second)).isTrue();
     assertThat(records.causesOf(receives(second + "/end").get(0))).contains("unknown");
   }

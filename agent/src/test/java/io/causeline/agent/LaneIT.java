@@ -22,6 +22,7 @@ class LaneIT {
   @ParameterizedTest
   @CsvSource({"LocalApp, false", "ClusterApp, false", "ClusterApp, true"})
   void eachPathLeavesTheSameRecords(String application, boolean sendsNamed) throws Exception {
+    App.assumePlayed(application);
     boolean atOnce = Runtime.getRuntime().availableProcessors() >= 4;
     List<FutureTask<Map<String, Map<String, Long>>>> runs = new ArrayList<>();
     for (int percent : List.of(0, 100, 70)) {

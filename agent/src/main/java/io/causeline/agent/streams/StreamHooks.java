@@ -65,7 +65,8 @@ public final class StreamHooks {
     }
   }
 
-  @Hook(in = RESULT, method = "setElem")
+  /** Pekko 2 has inlined {@code setElem}. */
+  @Hook(in = RESULT, method = "elem_$eq")
   public static final class PlaceResult {
     @OnMethodEnter
     public static void enter(@Argument(0) Object result) {
