@@ -166,11 +166,11 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
                   new DistributedPubSubMediator.Subscribe("news", context.getSelf())));
     }
     if (!Scene.skips("connector")) {
-    ActorRef connector = left.actorOf(Props.create(Connector.class));
-    Asker.Running waiting =
-        Asker.start(left, "connector", "held"::equals, c -> request(c, connector, "held"));
-    Doer.tell(connector, Done.done());
-    waiting.await();
+      ActorRef connector = left.actorOf(Props.create(Connector.class));
+      Asker.Running waiting =
+          Asker.start(left, "connector", "held"::equals, c -> request(c, connector, "held"));
+      Doer.tell(connector, Done.done());
+      waiting.await();
     }
     Asker.ask(left, "identify", ActorIdentity.class, c -> request(c, mediator, new Identify(1)));
     if (!Scene.skips("sharding")) {

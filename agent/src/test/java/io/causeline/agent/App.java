@@ -151,7 +151,8 @@ final class App implements AutoCloseable {
     if (entries.stream().anyMatch(jar -> jar.contains("akka-actor_"))) {
       entries.add(rebrandedClasses().toString());
     }
-    // agent/on-jars has compiled its own. Both would make the application too large to read at once.
+    // agent/on-jars has compiled its own. Both would make the application too large to read at
+    // once.
     if (entries.stream().noneMatch(entry -> entry.endsWith("on-jars/classes"))) {
       entries.add(TEST_CLASSES.toString());
     }

@@ -510,12 +510,16 @@ final class Scene {
 
     /** A node that is not live keeps its batches until it is again. */
     void becomes(Status status) {
-      state = new NodeState(state.id(), state.name(), state.joinedAt(), status, now).deployedAs(state.service(), state.version());
+      state =
+          new NodeState(state.id(), state.name(), state.joinedAt(), status, now)
+              .deployedAs(state.service(), state.version());
     }
 
     /** As a ledger says it: silent since the watermark of its last batch. */
     void fallsSilent() {
-      state = new NodeState(state.id(), state.name(), state.joinedAt(), Status.SILENT, watermark).deployedAs(state.service(), state.version());
+      state =
+          new NodeState(state.id(), state.name(), state.joinedAt(), Status.SILENT, watermark)
+              .deployedAs(state.service(), state.version());
     }
 
     /** Begins a new strand of a thread. */

@@ -6,7 +6,9 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Patterns joined by {@code or}: an event of these services is selected if it matches any of them. */
+/**
+ * Patterns joined by {@code or}: an event of these services is selected if it matches any of them.
+ */
 public record Selector(List<Pattern> alternatives, String text, Services services) {
   private static final String PLACE = " (in `";
 

@@ -45,6 +45,8 @@ public record Services(List<String> names) {
 
   /** For fingerprints, to which a file that names no service adds nothing. */
   String tokens() {
-    return names.stream().map(name -> "\nof " + name.length() + " " + name).reduce("", String::concat);
+    return names.stream()
+        .map(name -> "\nof " + name.length() + " " + name)
+        .reduce("", String::concat);
   }
 }

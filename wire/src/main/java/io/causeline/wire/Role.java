@@ -179,7 +179,20 @@ public record Role(
   }
 
   public Role ofService(String name) {
-    return new Role(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, provisional, followsNoRead, idSecret, under, name);
+    return new Role(
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        home,
+        provisional,
+        followsNoRead,
+        idSecret,
+        under,
+        name);
   }
 
   public boolean hasAncestry() {

@@ -1,7 +1,5 @@
 package io.causeline.cli.lab;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ClusterOptions;
@@ -22,8 +20,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -87,8 +87,13 @@ public final class VerifyCommand implements Callable<Integer> {
       KeyedHash key = hashKey == null ? null : new KeyedHash(Files.readAllBytes(hashKey));
       claims = ClusterClaims.fetch(client, truth, verifier.endMicros(), waitSeconds);
       Map<String, String> services = new HashMap<>();
-      client.status().nodes().stream().filter(node -> node.service() != null).forEach(node -> services.put(node.name(), node.service()));
-      outcome = verifier.serving(services).check(rules, claims, key, lostNode.name == null ? null : verdicts::add);
+      client.status().nodes().stream()
+          .filter(node -> node.service() != null)
+          .forEach(node -> services.put(node.name(), node.service()));
+      outcome =
+          verifier
+              .serving(services)
+              .check(rules, claims, key, lostNode.name == null ? null : verdicts::add);
     } catch (CannotVerify e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

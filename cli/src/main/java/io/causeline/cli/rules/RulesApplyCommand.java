@@ -1,19 +1,19 @@
 package io.causeline.cli.rules;
 
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.Objects;
-import io.causeline.cli.terminal.Text;
-import io.causeline.rules.classes.Spelling;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
+import io.causeline.cli.terminal.Text;
 import io.causeline.rules.RuleException;
+import io.causeline.rules.classes.Spelling;
 import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -84,7 +84,10 @@ final class RulesApplyCommand implements Callable<Integer> {
       return;
     }
     Set<String> running = new TreeSet<>();
-    client.status().nodes().stream().map(node -> node.service()).filter(Objects::nonNull).forEach(running::add);
+    client.status().nodes().stream()
+        .map(node -> node.service())
+        .filter(Objects::nonNull)
+        .forEach(running::add);
     unseen.removeAll(running);
     for (String name : unseen) {
       String cause = "no node is of the service '" + name + "'" + Spelling.hint(name, running);

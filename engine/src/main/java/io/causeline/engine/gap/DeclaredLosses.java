@@ -1,6 +1,5 @@
 package io.causeline.engine.gap;
 
-import java.util.function.BiPredicate;
 import io.causeline.report.Gap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,10 @@ final class DeclaredLosses {
     for (Incident incident : byReason.values()) {
       if (incident.changed || !incident.ended) {
         incident.changed = false;
-        incident.openedAt = concernsRule.test(incident.node, incident.nodes) ? incident.openedAt : reached.getAsLong();
+        incident.openedAt =
+            concernsRule.test(incident.node, incident.nodes)
+                ? incident.openedAt
+                : reached.getAsLong();
         incident.ended = isPast(incident.to);
         incident.closedEarly |=
             storedOpen != null

@@ -49,9 +49,17 @@ final class LossGaps {
     return switch (loss.hides()) {
       case EVENTS -> loss.node() == Loss.PEER ? ofPeer(loss, rules) : ofEvents(loss, node, rules);
       case OWED ->
-          ofOwed("owed", loss, node, names(loss, rules, it -> node.serves(it) && Slot.mayBeOwed(it.trigger())));
+          ofOwed(
+              "owed",
+              loss,
+              node,
+              names(loss, rules, it -> node.serves(it) && Slot.mayBeOwed(it.trigger())));
       case OWED_RECEIVES ->
-          ofOwed("replies", loss, node, names(loss, rules, it -> node.serves(it) && Slot.namesReceives(it.trigger())));
+          ofOwed(
+              "replies",
+              loss,
+              node,
+              names(loss, rules, it -> node.serves(it) && Slot.namesReceives(it.trigger())));
       // The others hide no trigger, or are a partition's own and come as Unjudged.
       default -> List.of();
     };
@@ -100,8 +108,8 @@ final class LossGaps {
                       reason));
       for (InstalledRule rule : rules.rules()) {
         if (node.serves(rule.rule())) {
-        run.couldDecide(rule, 0).ifPresent(first -> add.accept(rule.rule().name(), first));
-}
+          run.couldDecide(rule, 0).ifPresent(first -> add.accept(rule.rule().name(), first));
+        }
       }
       for (PastRule rule : rules.pastDuring(loss.from(), loss.to())) {
         run.couldDecide(rule).ifPresent(first -> add.accept(rule.name(), first));

@@ -1,8 +1,7 @@
 package io.causeline.engine.gap;
 
-import io.causeline.engine.host.PastRule;
-import io.causeline.rules.Rule;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.PastRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
@@ -14,6 +13,7 @@ import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerGaps;
 import io.causeline.report.Times;
+import io.causeline.rules.Rule;
 import io.causeline.wire.LossCause;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -293,7 +293,8 @@ final class NodeGaps {
     if (!openInLedger.equals(followedOpen)) {
       followOpenGaps(openInLedger);
     }
-    declared.state(this::stateDeclaredLoss, (node, nodes) -> !concerned(serviceOf(node, nodes)).isEmpty());
+    declared.state(
+        this::stateDeclaredLoss, (node, nodes) -> !concerned(serviceOf(node, nodes)).isEmpty());
     declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
   }
 
@@ -319,8 +320,10 @@ final class NodeGaps {
       int node, String id, long from, long to, Reason reason, @Nullable List<String> nodes) {
     List<String> past = edition.pastDuring(from, to).stream().map(PastRule::name).toList();
     List<String> present = concerned(serviceOf(node, nodes));
-    List<String> names = edition.concernedBy(from, to).keySet().stream()
-        .filter(name -> present.contains(name) || past.contains(name)).toList();
+    List<String> names =
+        edition.concernedBy(from, to).keySet().stream()
+            .filter(name -> present.contains(name) || past.contains(name))
+            .toList();
     stateLoss(node, id, names, from, to, reason, nodes);
   }
 
@@ -330,7 +333,13 @@ final class NodeGaps {
   }
 
   private void stateLoss(
-      int node, String id, List<String> names, long from, long to, Reason reason, @Nullable List<String> nodes) {
+      int node,
+      String id,
+      List<String> names,
+      long from,
+      long to,
+      Reason reason,
+      @Nullable List<String> nodes) {
     String service = serviceOf(node, nodes);
     if (names.isEmpty() && !rules.isEmpty() && !latest.containsKey(id)) {
       // An incident is named after its first gap, so it must not begin with one that is not stated.
@@ -351,7 +360,11 @@ final class NodeGaps {
   private List<String> concerned(@Nullable String service) {
     return service == null
         ? rules
-        : edition.rules().stream().map(InstalledRule::rule).filter(rule -> rule.services().include(service)).map(Rule::name).toList();
+        : edition.rules().stream()
+            .map(InstalledRule::rule)
+            .filter(rule -> rule.services().include(service))
+            .map(Rule::name)
+            .toList();
   }
 
   private void state(

@@ -32,7 +32,8 @@ public final class UnheardRun {
     if (loss.cause().kind() != LossCause.Kind.RAN_UNHEARD || loss.from() >= node.joinedAt()) {
       return List.of();
     }
-    var owner = new LossGaps.Node(node.name(), node.service(), node.joinedAt(), /* hasEnded= */ false);
+    var owner =
+        new LossGaps.Node(node.name(), node.service(), node.joinedAt(), /* hasEnded= */ false);
     return Loss.of(Announcement.of(node.id(), loss)).stream()
         .flatMap(each -> LossGaps.of(each, owner, rules).stream())
         .filter(part -> !part.rules().isEmpty())

@@ -1,8 +1,5 @@
 package io.causeline.engine.loss;
 
-import java.util.Objects;
-import java.util.function.IntFunction;
-import io.causeline.rules.Services;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -11,6 +8,7 @@ import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.report.Outage;
 import io.causeline.rules.Relation;
+import io.causeline.rules.Services;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
@@ -25,7 +23,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The losses that one partition has met. Each is widened by the clocks' error. A view of them
  * {@link #seenFrom} one node leaves out those of nodes that no order can have joined to it, and
- * those that a removed node has had since it was cut off. A view for some services also leaves
- * out the other services' nodes that no association joins to it: see {@link #ignoresLossSince}.
+ * those that a removed node has had since it was cut off. A view for some services also leaves out
+ * the other services' nodes that no association joins to it: see {@link #ignoresLossSince}.
  */
 public final class Coverage {
   /** In place of a node: every loss counts. */
@@ -82,7 +82,8 @@ public final class Coverage {
       }
       case CAN_PERSIST -> known.ableToPersist.add(announcement.node());
       case STATES_REACHED -> known.journals.addReached(announcement);
-      case STATES_RECOVERED -> noteUnmonitoredWrite(announcement.node(), known.journals.addRecovered(announcement));
+      case STATES_RECOVERED ->
+          noteUnmonitoredWrite(announcement.node(), known.journals.addRecovered(announcement));
       case CHANNEL_WRITTEN, POSITION_SCHEME -> noteWritten(announcement);
       case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
           known.crossings.add(announcement);
@@ -359,7 +360,8 @@ public final class Coverage {
     // A question's time can begin a little before that of its search.
     long from = time - TIES_HEAL;
     Coverage whole = ofAllServices();
-    IntPredicate mayCount = whole.countingSince(from).or(node -> cutOffAt(node) != CutOffNodes.NEVER);
+    IntPredicate mayCount =
+        whole.countingSince(from).or(node -> cutOffAt(node) != CutOffNodes.NEVER);
     IntPredicate isApart = node -> isApart(viewer, node);
     return hasLostAnything(from, isApart.and(mayCount))
         || (whole.mayShareJournalSince(viewer, time)
@@ -394,9 +396,11 @@ public final class Coverage {
   }
 
   public boolean isSameViewAs(Coverage other) {
-    return services.equals(other.services) && (viewer == other.viewer
-        || (areTied(viewer, other.viewer) && (services.isAll() || !isBeyondAssociations(other.viewer))
-            && known.ties.hasSpoken(viewer) == known.ties.hasSpoken(other.viewer)));
+    return services.equals(other.services)
+        && (viewer == other.viewer
+            || (areTied(viewer, other.viewer)
+                && (services.isAll() || !isBeyondAssociations(other.viewer))
+                && known.ties.hasSpoken(viewer) == known.ties.hasSpoken(other.viewer)));
   }
 
   private boolean areTied(int one, int other) {
@@ -490,7 +494,8 @@ public final class Coverage {
     }
     String service = known.services.apply(node);
     long before =
-        known.journals.unmonitored.latestOf(it -> Objects.equals(known.services.apply(it), service));
+        known.journals.unmonitored.latestOf(
+            it -> Objects.equals(known.services.apply(it), service));
     known.journals.unmonitored.add(node, until);
     // Such proofs can come with every slice, and each new loss costs a look at all open matches.
     if (until / Timing.NODE_SILENT > before / Timing.NODE_SILENT) {
@@ -543,7 +548,11 @@ public final class Coverage {
   }
 
   private boolean mayShareJournal(int seer, long from, long usedSince) {
-    IntPredicate cutOff = node -> wasCutOffBefore(node, from) && known.ableToPersist.contains(node) && !new Seen(seer).isOutsider(node, from);
+    IntPredicate cutOff =
+        node ->
+            wasCutOffBefore(node, from)
+                && known.ableToPersist.contains(node)
+                && !new Seen(seer).isOutsider(node, from);
     return (hasUnmonitoredWriteSince(from)
             || (known.journals.wasUsedSince(usedSince)
                 && known.losses.hide(Hidden.EVENTS, from, Long.MAX_VALUE, cutOff)))
@@ -589,7 +598,9 @@ public final class Coverage {
     Loss latest = owed != null && (any == null || any.to() < owed.to()) ? owed : any;
     latest = latest != null ? latest : known.losses.latest(Hidden.OWED_RECEIVES, from, to, counted);
     // A path may still have passed another service's loss.
-    return latest != null || services.isAll() ? latest : ofAllServices().latestLoss(seer, from, to, owedToo);
+    return latest != null || services.isAll()
+        ? latest
+        : ofAllServices().latestLoss(seer, from, to, owedToo);
   }
 
   public void skip(long from, long to) {
@@ -621,8 +632,7 @@ public final class Coverage {
     // Only the end of a history needs no order. One that is unseen just closes its window sooner.
     int seer = check.relation.forward() && slot.needsOrder() ? node : viewerFor(check, node);
     Doubt doubt =
-        hidesEvents(slot, seer, since, to)
-                || mayHaveRacedUnheard(check, slot, since, to)
+        hidesEvents(slot, seer, since, to) || mayHaveRacedUnheard(check, slot, since, to)
             ? Doubt.LOSS
             : unreadOrDropped(slot, since, to, key);
     return doubt == null && since > from ? Doubt.BEFORE_RULE : doubt;

@@ -1,7 +1,5 @@
 package io.causeline.engine.loss;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import io.causeline.report.Outage;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What all views of one {@link Coverage} share, and a checkpoint keeps. */
 final class KnownLosses {

@@ -43,7 +43,10 @@ public final class RecentStates {
    * @param forgotten those that a monitored actor may have written by {@code forgottenThrough}
    */
   public record Finding(
-      UnmonitoredWrites unmonitored, UnmonitoredWrites likely, List<Recovered> forgotten, long forgottenThrough) {}
+      UnmonitoredWrites unmonitored,
+      UnmonitoredWrites likely,
+      List<Recovered> forgotten,
+      long forgottenThrough) {}
 
   private final long generationMax;
   private final Deque<Generation> generations = new ArrayDeque<>();

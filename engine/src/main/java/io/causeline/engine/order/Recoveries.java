@@ -1,9 +1,9 @@
 package io.causeline.engine.order;
 
-import io.causeline.wire.EventKind;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalAge;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
@@ -79,7 +79,9 @@ public final class Recoveries {
 
   /** Whether a path could go on from this record to a loss that the view ignores. */
   static boolean mayLeaveView(Graph graph, Vertex record) {
-    return isWrite(record) || record.type.event() == EventKind.PERSIST || graph.coverage.isBeyondAssociations(record.node());
+    return isWrite(record)
+        || record.type.event() == EventKind.PERSIST
+        || graph.coverage.isBeyondAssociations(record.node());
   }
 
   /** Whether a path could have come to this record from such a loss. It throws while it waits. */

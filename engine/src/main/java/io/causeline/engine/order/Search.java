@@ -412,8 +412,15 @@ public final class Search {
     boolean crossed = exhausted || forwardFront() - fall > back;
     // Another service's loss matters only once a side has touched a way to it.
     boolean ignoresLoss = crossed && graph.coverage.ignoresLossSince(since);
-    boolean mayLeave = ignoresLoss && forward.reached.records().anyMatch(it -> Recoveries.mayLeaveView(graph, it));
-    boolean mayEnter = ignoresLoss && (mayLeave || !hasEndedWithNoWrite() || forward.partial) && backward.records().anyMatch(it -> Recoveries.mayEnterView(graph, it, earliest, since, to.clock + skew));
+    boolean mayLeave =
+        ignoresLoss && forward.reached.records().anyMatch(it -> Recoveries.mayLeaveView(graph, it));
+    boolean mayEnter =
+        ignoresLoss
+            && (mayLeave || !hasEndedWithNoWrite() || forward.partial)
+            && backward
+                .records()
+                .anyMatch(
+                    it -> Recoveries.mayEnterView(graph, it, earliest, since, to.clock + skew));
 
     // A crossing can lead to any node, so the loss of one that is not tied to these may count.
     boolean lossElsewhere =
@@ -439,7 +446,8 @@ public final class Search {
       writes.clear();
       return null;
     }
-    List<Loss> killed = noLoss || lostLink || mayEnter ? List.of() : graph.coverage.onlyOwed(begins, to.clock);
+    List<Loss> killed =
+        noLoss || lostLink || mayEnter ? List.of() : graph.coverage.onlyOwed(begins, to.clock);
     boolean mayBeWhole =
         pastIsWhole
             && (takingOver.isEmpty()

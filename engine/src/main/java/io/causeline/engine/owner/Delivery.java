@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.loss.RecentStates;
+import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Outline;

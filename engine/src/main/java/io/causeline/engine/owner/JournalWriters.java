@@ -1,11 +1,11 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
+import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Question;
@@ -99,7 +99,8 @@ final class JournalWriters {
   private Stream<Recovered> thatCount(Delivery slice, RecentStates.Finding found) {
     long start = Slices.firstMicro(slice.slice());
     long after = start - Math.min(start, plan.reachMicros());
-    return found.forgotten().stream().filter(state -> state.writtenBy() > after)
+    return found.forgotten().stream()
+        .filter(state -> state.writtenBy() > after)
         .filter(state -> state.writtenBy() > slice.unmonitored.latestOf(it -> it == state.node()));
   }
 
@@ -130,7 +131,8 @@ final class JournalWriters {
         situation,
         (reply, at) -> {
           waiting.spend(at - deadline, at);
-          unwritten(asked, reply, last).forEach(state -> shown.add(state.node(), state.writtenBy()));
+          unwritten(asked, reply, last)
+              .forEach(state -> shown.add(state.node(), state.writtenBy()));
           awaitedUntil = awaitedUntil == deadline ? 0 : awaitedUntil;
         });
   }

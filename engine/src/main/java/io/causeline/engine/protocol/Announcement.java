@@ -85,7 +85,10 @@ public record Announcement(
     CAN_PERSIST,
     /** Actors wrote or stopped with so many states. Unless they are too many, the key has them. */
     STATES_REACHED,
-    /** The node's actors recovered. The key has some of those states, as {@link Recovered} lays them out. */
+    /**
+     * The node's actors recovered. The key has some of those states, as {@link Recovered} lays them
+     * out.
+     */
     STATES_RECOVERED,
     /** The numbered one of the {@link Channels} was written. */
     CHANNEL_WRITTEN,

@@ -30,7 +30,9 @@ class RecentStatesTest {
   void noMonitoredWriteIsTakenForAnothersWhateverWasMissedDroppedOrLent() {
     for (int seed = 0; seed < 200; seed++) {
       for (RecentStates monitor : run(new Random(seed), true)) {
-        assertThat(monitor.explain(LAST, allWrites()).unmonitored().latest()).as("%d", seed).isZero();
+        assertThat(monitor.explain(LAST, allWrites()).unmonitored().latest())
+            .as("%d", seed)
+            .isZero();
       }
     }
   }

@@ -145,7 +145,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     }
     Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
-    var verifier = new Verifier(truth, tolerance).confirming(recording.confirmations).serving(agents.services.byName);
+    var verifier =
+        new Verifier(truth, tolerance)
+            .confirming(recording.confirmations)
+            .serving(agents.services.byName);
     Outcome outcome =
         verifier.check(
             ruleSet, edits == null ? claims : edits.ofLast(claims), Disguise.key(), verdicts::add);
@@ -188,7 +191,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     claims.gaps().stream()
         .filter(gap -> !(historyIsHidden && gap.cause() == Cause.OUTSIDE_HISTORY))
         .filter(
-            gap -> isNeedless(gap, ruleSet) || agents.container.isNeedless(gap, ruleSet, twists) || (!changesRules() && agents.services.isOnlyOfOthers(gap)))
+            gap ->
+                isNeedless(gap, ruleSet)
+                    || agents.container.isNeedless(gap, ruleSet, twists)
+                    || (!changesRules() && agents.services.isOnlyOfOthers(gap)))
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     return new Result(outcome, faults, claims);

@@ -121,7 +121,9 @@ final class Monitors {
           new InstalledRule(rule, rules.size() + 1, Agents.PLAN_VERSION, agents.rulesInstalledAt));
     }
     for (int node = 1; node <= nodes; node++) {
-      roster.add(new NodeState(node, "n" + node, Agents.JOINED_AT, Status.LIVE, 0).deployedAs(agents.services.of(node), null));
+      roster.add(
+          new NodeState(node, "n" + node, Agents.JOINED_AT, Status.LIVE, 0)
+              .deployedAs(agents.services.of(node), null));
     }
     watermarks = new long[nodes];
     Arrays.fill(watermarks, Agents.JOINED_AT);
@@ -228,7 +230,10 @@ final class Monitors {
     NodeState old = roster.get(id - 1);
     if (old.status() != status && old.status() != Status.GONE) {
       roster = new ArrayList<>(roster);
-      roster.set(id - 1, new NodeState(id, old.name(), old.joinedAt(), status, since).deployedAs(old.service(), null));
+      roster.set(
+          id - 1,
+          new NodeState(id, old.name(), old.joinedAt(), status, since)
+              .deployedAs(old.service(), null));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.causeline.conformance;
 
-import io.causeline.truth.Truth;
-import io.causeline.truth.EventKind;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
+import io.causeline.truth.EventKind;
+import io.causeline.truth.Truth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,8 @@ final class NodeServices {
       String service =
           node == nodes && dice.percent(70)
               ? OTHER
-              : dice.pick(List.of("docks", "docks", "docks", "docks", "customs", "customs", OTHER, ""));
+              : dice.pick(
+                  List.of("docks", "docks", "docks", "docks", "customs", "customs", OTHER, ""));
       if (!service.isEmpty()) {
         byName.put("n" + node, service);
       }

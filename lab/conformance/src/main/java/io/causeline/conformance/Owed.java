@@ -136,7 +136,8 @@ final class Owed {
 
   /** A lost node may have written or read any crossing. */
   private boolean ignoresUnrelatedNodes(Clause clause, Verdict verdict) {
-    return (clause.relation() != Relation.CONCURRENT_WITH || (lostNodeIsOutOfScope && beforeWrite.isEmpty()))
+    return (clause.relation() != Relation.CONCURRENT_WITH
+            || (lostNodeIsOutOfScope && beforeWrite.isEmpty()))
         && !afterLostNode.contains(verdict.micros())
         && !(clause.relation().forward() && beforeWrite.contains(verdict.micros()))
         && !isKnownToGiveUp(clause)

@@ -63,7 +63,11 @@ final class RandomRules {
     String text = String.join("", rules);
     return RuleCompiler.compile(
         "random",
-        "show n\n" + (twists.contains(Twist.SCOPES) ? NodeServices.DECLARATION : "") + Disguise.declarations(twists) + (text.contains("Named") ? NAMED : "") + text);
+        "show n\n"
+            + (twists.contains(Twist.SCOPES) ? NodeServices.DECLARATION : "")
+            + Disguise.declarations(twists)
+            + (text.contains("Named") ? NAMED : "")
+            + text);
   }
 
   private String rule(String name) {

@@ -379,7 +379,8 @@ enum Twist {
       var dice = new Dice(seed, "scopes");
       if (dice.percent(65)) {
         twists.retainAll(HARMLESS);
-        twists.add(dice.pick(List.of(UNRELATED_DEATH, UNRELATED_DEATH, NEIGHBOUR_DEATH, KILLED_NODE)));
+        twists.add(
+            dice.pick(List.of(UNRELATED_DEATH, UNRELATED_DEATH, NEIGHBOUR_DEATH, KILLED_NODE)));
       }
       twists.addAll(List.of(SCOPES, TIES));
     }

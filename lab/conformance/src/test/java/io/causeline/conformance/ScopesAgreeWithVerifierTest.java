@@ -6,9 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/**
- * Random runs, rules and faults, in which the rules apply to only some nodes' services.
- */
+/** Random runs, rules and faults, in which the rules apply to only some nodes' services. */
 class ScopesAgreeWithVerifierTest {
   static LongStream seeds() {
     return LongStream.range(Twist.FIRST_SCOPE, Twist.FIRST_SCOPE + 40);

@@ -1,10 +1,10 @@
 package io.causeline.verifier;
 
-import io.causeline.rules.Services;
 import io.causeline.rules.Condition;
 import io.causeline.rules.FieldPattern;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Selector;
+import io.causeline.rules.Services;
 import io.causeline.rules.Term;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.Field;

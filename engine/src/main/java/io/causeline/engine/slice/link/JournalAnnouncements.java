@@ -1,12 +1,12 @@
 package io.causeline.engine.slice.link;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.wire.JournalAge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what one slice tells every partition's {@code JournalUse}. */
@@ -57,6 +57,7 @@ final class JournalAnnouncements {
   /** A recovery may read a write of its own slice, so those come first. */
   void addTo(List<Announcement> all) {
     reached.addTo(all, Announcement.Kind.STATES_REACHED, 0);
-    recoveredByNode.forEach((node, its) -> its.addTo(all, Announcement.Kind.STATES_RECOVERED, node));
+    recoveredByNode.forEach(
+        (node, its) -> its.addTo(all, Announcement.Kind.STATES_RECOVERED, node));
   }
 }

@@ -98,7 +98,11 @@ final class TieAnnouncements {
     for (int node : groups.followers()) {
       all.add(announcement(Announcement.Kind.TIED, node, tiedAt, groups.of(node)));
     }
-    hosts.intStream().map(groups::of).distinct().forEach(node -> all.add(announcement(Announcement.Kind.HOSTS, node, tiedAt, 0)));
+    hosts
+        .intStream()
+        .map(groups::of)
+        .distinct()
+        .forEach(node -> all.add(announcement(Announcement.Kind.HOSTS, node, tiedAt, 0)));
     partedBy
         .int2LongEntrySet()
         .removeIf(it -> it.getLongValue() == 0 && silent.contains(it.getIntKey()));
