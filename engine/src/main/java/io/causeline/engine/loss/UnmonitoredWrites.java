@@ -31,8 +31,10 @@ public final class UnmonitoredWrites {
     if (byNode.size() > NODES_MAX) {
       long ofAny = byNode.getOrDefault(ANY_NODE, 0L);
       byNode.remove(ANY_NODE);
-      int oldest = Collections.min(byNode.entrySet(), Map.Entry.comparingByValue()).getKey();
-      byNode.put(ANY_NODE, Math.max(ofAny, byNode.remove(oldest)));
+      var oldest = Collections.min(byNode.entrySet(), Map.Entry.comparingByValue());
+      long folded = Math.max(ofAny, oldest.getValue());
+      byNode.remove(oldest.getKey());
+      byNode.put(ANY_NODE, folded);
     }
   }
 
