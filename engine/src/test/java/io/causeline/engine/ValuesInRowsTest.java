@@ -54,7 +54,7 @@ class ValuesInRowsTest {
             true,
             false,
             0,
-            "");
+            "", "");
     long load = yard.shop.sends("Load");
     yard.shop.sends("Bill");
     SlowDock.Player dock = yard.new Player(unsure);
