@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.cli.operate.SizeCommand;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.MonitorCommand;
 import io.causeline.cli.cluster.WarmUpCommand;
@@ -95,6 +96,7 @@ import picocli.CommandLine.ScopeType;
       CredentialsCommand.class,
       RevokeCommand.class,
       AuditCommand.class,
+      SizeCommand.class,
       SimCommand.class,
       TapeCommand.class,
       BenchCommand.class,

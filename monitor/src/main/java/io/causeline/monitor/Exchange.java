@@ -124,6 +124,9 @@ public final class Exchange {
     figures.put("logBytes", stages.store.bytes());
     figures.put("logSeconds", stages.store.retentionMicros() / 1_000_000);
     figures.put("archiveBytes", stages.old.bytes());
+    figures.put("logAddedBytesTotal", stages.store.bytesAdded());
+    figures.put("archiveSlicesTotal", stages.old.turnover().slicesStored());
+    figures.put("archiveDroppedBytesTotal", stages.old.turnover().bytesDropped());
     figures.put("archiveSeconds", stages.old.reachMicros() / 1_000_000);
     figures.put(Figures.ARCHIVE_STOPPED, stages.old.isStopped() ? 1L : 0L);
     figures.put("heapHeldBytes", stages.heap.held());

@@ -60,6 +60,8 @@ public final class Archive {
   private final List<Catalog> catalogs = new ArrayList<>();
   private final List<Merge> merges = new ArrayList<>();
   private long bytes;
+  private long bytesDropped;
+  private long slicesStored;
   private long nextSerial;
 
   private @Nullable Volume ofNewSlices;
@@ -210,6 +212,13 @@ public final class Archive {
     return catalogs.stream().mapToLong(Catalog::heldCount).sum();
   }
 
+  /** What has come and gone since it was opened. */
+  public record Turnover(long slicesStored, long bytesDropped) {}
+
+  public Turnover turnover() {
+    return new Turnover(slicesStored, bytesDropped);
+  }
+
   public long bytes() {
     return bytes;
   }
@@ -290,6 +299,7 @@ public final class Archive {
     }
     resize(keysFile, ChecksummedPages.fileBytes(keys.pages().length));
     volume.end = placed.end();
+    slicesStored++;
     resize(Volumes.name(volume.serial), ChecksummedPages.fileBytes(volume.end));
     catalogs.add(placed.catalog());
     noteInVolume(placed.catalog().slices.get(0));
@@ -440,8 +450,10 @@ public final class Archive {
   private void drop(Volume volume) throws IOException {
     volume.end = 0;
     volumes.remove(volume.serial);
+    long before = bytes;
     forgetLostVolumes(catalogsOf(volume.firstSlice, volume.lastSlice));
     delete(Volumes.name(volume.serial));
+    bytesDropped += before - bytes;
   }
 
   private void drop(Catalog catalog) throws IOException {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.store;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
@@ -37,6 +38,7 @@ public final class PieceStore {
   private final SegmentFiles files;
   private final Limits limits;
   private final Counters counters;
+  private final LongAdder bytesAdded = new LongAdder();
   private final PieceIndex index = new PieceIndex();
   private volatile @Nullable Segments segments;
   private @Nullable ByteBuffer loading;
@@ -120,6 +122,7 @@ public final class PieceStore {
         return false;
       }
       open.append(header, batch, likelyRead);
+      bytesAdded.add(batch.length);
     }
     return open != null;
   }
@@ -159,6 +162,10 @@ public final class PieceStore {
   public long heapBytes() {
     Segments open = segments;
     return open == null ? 0 : open.pieces() * PIECE_BYTES;
+  }
+
+  public long bytesAdded() {
+    return bytesAdded.sum();
   }
 
   public long bytes() {

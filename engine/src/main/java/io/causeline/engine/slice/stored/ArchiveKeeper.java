@@ -88,6 +88,7 @@ public final class ArchiveKeeper {
   private @Nullable Opened opened;
   private volatile long now;
   private volatile long bytes;
+  private volatile Archive.Turnover turnover = new Archive.Turnover(0, 0);
   private volatile long firstSlice;
   private volatile boolean hasItsShare;
   private volatile boolean isStopped;
@@ -117,6 +118,11 @@ public final class ArchiveKeeper {
         new SliceQueue(
             pieces, config.heap.share(HeapPool.Use.SLICES_TO_COPY, config.sliceBytes / 8));
     index = config.heap.share(HeapPool.Use.ARCHIVE_INDEX, config.sliceBytes / 4);
+  }
+
+  /** Any thread may ask. */
+  public Archive.Turnover turnover() {
+    return turnover;
   }
 
   /** What it takes on disk. Any thread may ask. */
@@ -264,6 +270,7 @@ public final class ArchiveKeeper {
       open.repair.tick(known);
       hasItsShare = open.repair.hasItsShare() || known.roster().isEmpty();
       bytes = open.archive.bytes();
+      turnover = open.archive.turnover();
       index.hold(open.archive.heapBytes());
       firstSlice = open.archive.firstSlice();
       isStopped = !open.room.keepsNewSlices();
