@@ -21,6 +21,9 @@ import scala.jdk.javaapi.FutureConverters;
 
 /** What is written otherwise for Pekko 2, as it is written there. */
 final class Dialect {
+  /** Whether {@code Source.range} is a stage whose elements have known causes. */
+  static final boolean FOLLOWS_RANGE = true;
+
   private Dialect() {}
 
   static Future<Iterable<String>> sequence(List<Future<String>> parts, ExecutionContext executor) {

@@ -181,11 +181,14 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
   private void shrinkPool() throws Exception {
     BlockingQueue<ActorRef> routees = new LinkedBlockingQueue<>();
     ActorRef pool =
-        left.actorOf(new RoundRobinPool(1).props(Doer.props((got, c) -> routees.add(c.getSelf()))));
-    Scene.play("shrink", 1, () -> Doer.tell(pool, Asker.note("shrink/wake")));
-    ActorRef routee = routees.take();
+        left.actorOf(new RoundRobinPool(2).props(Doer.props((got, c) -> routees.add(c.getSelf()))));
+    for (String note : List.of("shrink/wake", "shrink/wakeOther")) {
+      Scene.play("shrink", 1, () -> Doer.tell(pool, Asker.note(note)));
+    }
+    // Pekko 2 keeps a pool's last routee.
+    List<ActorRef> both = List.of(routees.take(), routees.take());
     Asker.Running watcher =
-        Asker.start(left, "routeeEnd", Terminated.class::isInstance, c -> c.watch(routee));
+        Asker.start(left, "routeeEnd", Terminated.class::isInstance, c -> both.forEach(c::watch));
     Asker.act(left, "shrink", context -> request(context, pool, new AdjustPoolSize(-1)));
     watcher.await();
   }

@@ -200,7 +200,7 @@ record DeliveryScenes(ActorSystem system) {
             Source.range(1, 10_000)
                 .async()
                 .mapAsync(
-                    8, i -> Patterns.ask(echo, got.then("element").causedBy("unknown", ""), LONG))
+                    8, i -> Patterns.ask(echo, got.then("element").causedBy(Dialect.FOLLOWS_RANGE ? got.name() : "unknown", ""), LONG))
                 .runWith(Sink.ignore(), system));
   }
 }

@@ -15,6 +15,9 @@ import scala.concurrent.Future;
 
 /** What is written otherwise for Pekko 2, whose version is in {@code frameworks/pekko-2}. */
 final class Dialect {
+  /** Whether {@code Source.range} is a stage whose elements have known causes. */
+  static final boolean FOLLOWS_RANGE = false;
+
   private Dialect() {}
 
   static Future<Iterable<String>> sequence(List<Future<String>> parts, ExecutionContext executor) {

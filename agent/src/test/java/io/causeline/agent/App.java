@@ -1,7 +1,7 @@
 package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causeline.agent.weave.Rebrand;
 import java.io.File;
@@ -35,6 +35,9 @@ final class App implements AutoCloseable {
       Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
           .filter(entry -> entry.endsWith(".jar") && !entry.matches(".*causeline-[^/]*"))
           .toList();
+
+  /** Pekko 2 stops even a local system's actors at the exit, which adds records. */
+  static final String NO_STOPS_AT_EXIT = "-Dpekko.coordinated-shutdown.run-by-jvm-shutdown-hook=off";
 
   private static final int PATIENCE_SECONDS = 180;
 
@@ -91,7 +94,11 @@ final class App implements AutoCloseable {
 
   /** Skips the test if the run is without its scene, for want of a module. */
   static void assumePlayed(String scene) {
-    assumeFalse(List.of(System.getProperty("skip", "").split(",")).contains(scene));
+    assumeTrue(plays(scene));
+  }
+
+  static boolean plays(String scene) {
+    return !List.of(System.getProperty("skip", "").split(",")).contains(scene);
   }
 
   static String java() {

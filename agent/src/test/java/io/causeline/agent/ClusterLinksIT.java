@@ -20,7 +20,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Compares the links of the remote and the sharded scenarios with the application's own log. */
 class ClusterLinksIT {
-  private static final boolean SHARDS = !System.getProperty("skip", "").contains("sharding");
+  private static final boolean SHARDS = App.plays("sharding");
 
   @TestFactory
   Stream<DynamicTest> overTcp() throws Exception {

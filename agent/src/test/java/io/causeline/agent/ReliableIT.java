@@ -30,7 +30,7 @@ class ReliableIT {
 
   static Stream<String> scenes() {
     return Stream.of("direct", "chunked", "pulling", "sharded")
-        .filter(form -> !System.getProperty("skip", "").contains(form))
+        .filter(App::plays)
         .flatMap(form -> Stream.of(form, form + "-durable"));
   }
 
