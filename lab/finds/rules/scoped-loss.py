@@ -43,7 +43,9 @@ def release(member: Member, prefix: str) -> set[str]:
 
 
 with FleetRun('applies to service "shipping"\n' + RULES.format("")) as run:
-    run.causeline("rules", "apply", run.file("all.rules", RULES.format("-anywhere")), "--set", "all")
+    run.causeline(
+        "rules", "apply", run.file("all.rules", RULES.format("-anywhere")), "--set", "all"
+    )
     members = [
         run.start(f"{name}-{at}", at, [at], name, name, agent=f",service={name}")
         for at, name in enumerate(["billing", "billing", "shipping", "shipping"])

@@ -200,7 +200,13 @@ record DeliveryScenes(ActorSystem system) {
             Source.range(1, 10_000)
                 .async()
                 .mapAsync(
-                    8, i -> Patterns.ask(echo, got.then("element").causedBy(Dialect.FOLLOWS_RANGE ? got.name() : "unknown", ""), LONG))
+                    8,
+                    i ->
+                        Patterns.ask(
+                            echo,
+                            got.then("element")
+                                .causedBy(Dialect.FOLLOWS_RANGE ? got.name() : "unknown", ""),
+                            LONG))
                 .runWith(Sink.ignore(), system));
   }
 }

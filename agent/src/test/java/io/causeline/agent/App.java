@@ -37,7 +37,8 @@ final class App implements AutoCloseable {
           .toList();
 
   /** Pekko 2 stops even a local system's actors at the exit, which adds records. */
-  static final String NO_STOPS_AT_EXIT = "-Dpekko.coordinated-shutdown.run-by-jvm-shutdown-hook=off";
+  static final String NO_STOPS_AT_EXIT =
+      "-Dpekko.coordinated-shutdown.run-by-jvm-shutdown-hook=off";
 
   private static final int PATIENCE_SECONDS = 180;
 

@@ -136,11 +136,14 @@ class LocalLinksIT {
   private static void failures(Records records) {
     assertThat(records.of(RecordKind.FAIL))
         .extracting(fail -> fail.actorId() + " " + fail.step() + " " + fail.message())
-        .containsExactlyInAnyOrderElementsOf(Stream.of(
-            "nestedThrow-inner 1 IllegalStateException",
-            "restart-fragile 2 IllegalStateException",
-            "backoff-fragile 1 IllegalStateException",
-            "fullBackoff-fragile 1 IllegalStateException").filter(it -> App.plays(it.split("-", 2)[0])).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(
+                    "nestedThrow-inner 1 IllegalStateException",
+                    "restart-fragile 2 IllegalStateException",
+                    "backoff-fragile 1 IllegalStateException",
+                    "fullBackoff-fragile 1 IllegalStateException")
+                .filter(it -> App.plays(it.split("-", 2)[0]))
+                .toList());
     assertThat(records.of(RecordKind.STOP))
         .extracting(Entry::actorId)
         .containsOnlyOnce("deadLetters-dead", "spawnAndWatch-watch", "spawnAndWatch-watchWith");

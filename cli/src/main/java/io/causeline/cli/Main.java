@@ -1,6 +1,5 @@
 package io.causeline.cli;
 
-import io.causeline.cli.operate.SizeCommand;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.MonitorCommand;
 import io.causeline.cli.cluster.WarmUpCommand;
@@ -23,6 +22,7 @@ import io.causeline.cli.operate.MonitorsCommand;
 import io.causeline.cli.operate.NodesCommand;
 import io.causeline.cli.operate.RetentionCommand;
 import io.causeline.cli.operate.RevokeCommand;
+import io.causeline.cli.operate.SizeCommand;
 import io.causeline.cli.operate.SpoolCommand;
 import io.causeline.cli.operate.StatusCommand;
 import io.causeline.cli.operate.SwitchCommand;

@@ -54,7 +54,8 @@ class ValuesInRowsTest {
             true,
             false,
             0,
-            "", "");
+            "",
+            "");
     long load = yard.shop.sends("Load");
     yard.shop.sends("Bill");
     SlowDock.Player dock = yard.new Player(unsure);

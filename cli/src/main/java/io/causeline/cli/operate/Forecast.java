@@ -65,11 +65,13 @@ record Forecast(
       throw Refusal.unavailable("an archive is switched off or has no room, so it shows no growth");
     }
     double archived =
-        Math.max(0, gain("archiveBytes", first, last) + gain("archiveDroppedBytesTotal", first, last));
+        Math.max(
+            0, gain("archiveBytes", first, last) + gain("archiveDroppedBytesTotal", first, last));
     double cores = gain("cpuSecondsTotal", first, last) / seconds;
     double scale = days * DAY_SECONDS / seconds;
     long archive = Math.round(archived * scale / monitors);
-    long log = Math.round(gain("logAddedBytesTotal", first, last) * LOG_SECONDS / seconds / monitors);
+    long log =
+        Math.round(gain("logAddedBytesTotal", first, last) * LOG_SECONDS / seconds / monitors);
     long state = Math.round(STATE_COPIES * last.sum("stateBytes") / monitors);
     long reports = Math.round(Math.max(0, last.reportBytes - first.reportBytes) * scale);
     return new Forecast(
@@ -98,7 +100,8 @@ record Forecast(
           || !then.name().equals(now.name())
           || !then.works()
           || !now.works()
-          || Reading.of(now.figures(), "cpuSecondsTotal") < Reading.of(then.figures(), "cpuSecondsTotal")) {
+          || Reading.of(now.figures(), "cpuSecondsTotal")
+              < Reading.of(then.figures(), "cpuSecondsTotal")) {
         throw Refusal.unavailable(now.name() + " was not up all the time; ask again when it is");
       }
     }

@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "size",
-    description = "Watch the present load, and forecast the disk and cores that each monitor needs.")
+    description =
+        "Watch the present load, and forecast the disk and cores that each monitor needs.")
 public final class SizeCommand implements Callable<Integer> {
   private static final int DAYS_MOST = 3_650;
   private static final int SECONDS_LEAST = 20;
@@ -72,7 +73,8 @@ public final class SizeCommand implements Callable<Integer> {
     table.row("reports", size(it.reportBytes()), "at the present rate");
     table.row("disk", size(it.diskBytes()), "in all");
     table.row("heap", size(it.archiveHeapBytes()), "at least, to index that archive");
-    table.row("cores", it.cores(), it.monitors() > 2 ? "half idle with two monitors down" : "half idle");
+    table.row(
+        "cores", it.cores(), it.monitors() > 2 ? "half idle with two monitors down" : "half idle");
     return String.format(
         Locale.ROOT,
         "%,d messages a second take %.2f cores, and %d bytes a message in all archives.%n%n%s",

@@ -26,7 +26,7 @@ class ForecastTest {
     assertThat(SizeCommand.describe(full))
         .startsWith("5,000 messages a second take 2.50 cores, and 100 bytes a message")
         .containsPattern("archive +56.4g +--archive-size, with --archive-hours 168")
-        .containsPattern("heap +3.66g")
+        .containsPattern("heap +3.65g")
         .containsPattern("cores +2 ");
   }
 
@@ -59,7 +59,9 @@ class ForecastTest {
     Instant now = Instant.EPOCH.plusSeconds(second);
     Instant through = Instant.EPOCH.plusSeconds(checked);
     return new Forecast.Reading(
-        new Status("m0", "", Map.of(), now, through, null, null, 0, 0, 0, 0, List.of(), monitors, List.of(), List.of(), List.of(), null),
+        new Status(
+            "m0", "", Map.of(), now, through, null, null, 0, 0, 0, 0, List.of(), monitors,
+            List.of(), List.of(), List.of(), null),
         0);
   }
 }

@@ -1,6 +1,5 @@
 package io.causeline.monitor.store;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
