@@ -10,6 +10,7 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Node;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,7 +127,7 @@ class ScopedRulesTest {
     scene.east.takePlan();
     scene.pass(ofSeconds(2));
 
-    assertThat(scene.gaps()).anyMatch(gap -> gap.to() == null && gap.nodes().contains("west"));
+    assertThat(scene.gaps()).anyMatch(gap -> gap.to() == null && List.of("west").equals(gap.nodes()));
   }
 
   private static Scene scene(String relation, String serviceOfWest) throws RuleException {
