@@ -63,7 +63,7 @@ applications:
     variable: _JAVA_OPTIONS
     # container: its name
     # namespace: the release's
-    # options: {link-hosts: "*.svc.cluster.local"}
+    # options: {service: payments, link-hosts: "*.svc.cluster.local"}
     # sysNice: false                Lets a root container's agent ship at idle priority.
 
 # Both need the Prometheus Operator.

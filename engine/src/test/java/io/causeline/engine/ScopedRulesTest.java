@@ -127,7 +127,8 @@ class ScopedRulesTest {
     scene.east.takePlan();
     scene.pass(ofSeconds(2));
 
-    assertThat(scene.gaps()).anyMatch(gap -> gap.to() == null && List.of("west").equals(gap.nodes()));
+    assertThat(scene.gaps())
+        .anyMatch(gap -> gap.to() == null && List.of("west").equals(gap.nodes()));
   }
 
   private static Scene scene(String relation, String serviceOfWest) throws RuleException {
