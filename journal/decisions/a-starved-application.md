@@ -25,10 +25,9 @@ The next change is the recorder's, so it needed a new recording, which had 931 v
 
 | Change | Questions | Rounds | Of the archives, if memory is searched for 40 s |
 |---|---|---|---|
+| Before, on this recording | 180,929 | 48,922 | 8,332 |
 | All of the above, with news beside a dated cause | 60,068 | 20,666 | |
 | Chains go on where they had to wait, and all keys share old records | 51,792 | 13,333 | 732 |
-
-Without the shared records, an earlier state of the code asked the archives 8,326 times on that recording.
 
 ## Three causes that nobody had guessed
 
@@ -43,6 +42,7 @@ Without the shared records, an earlier state of the code asked the archives 8,32
 
 A key that waits is judged again from the top. A report was built from up to four chains, each of which described its events anew, in each of about ten rounds.
 Events are now described once for a key. The causes are fetched by a chain that goes on where it stopped, so `Causes` has lost its second mode, which only guessed what a chain would need.
+At first these kept events counted as the searches' records do, and three tests of the heap's bounds failed: keys gave way for what was only a cache. They now go first when room is short.
 
 | Not built | Why |
 |---|---|

@@ -62,7 +62,7 @@ The engine's time was taken with `--rate 150000 --nodes 40 --seconds 31 --seed 9
 So a slow hop still costs twice what a quick one does. Whole monitors (`bench/real`) were not measured.
 
 A tape of three real JVMs with a median hop of 106 ms, copied four times, went from 84.5 to 1.4, with the same reports. `bench/run reference --tape FOLDER` judges such a tape.
-Merged tapes show 24 to 40 gaps with the old engine and the new alike, which nobody has explained.
+Merged tapes showed two gaps for each node, with the old engine and the new alike. The benchmark's roster had the nodes join two slices before their tracks began. With that mended there is none.
 
 ## Entrances
 
@@ -84,5 +84,14 @@ Printing the cells that missed showed walks that ended at a record of the JVM's 
 ## What is left
 
 - The rules of more shapes at 200 ms still ask 17 in 1,000 after 40 s, while the engine learns which messages carry their keys.
-- Chains are fetched one at a time. The `starved` load asked 1,255 in 1,000 on a tape without news, mostly for chains.
-- A join is followed along one of its two causes only.
+- [A starved application](a-starved-application.md) and [joins](both-causes-of-a-read.md) have entries of their own. With their changes, 500 ms asks 2.6, where the same command had come to 3.4.
+
+## Are the older witnesses still needed?
+
+Each was switched off alone, after those changes. These are the questions of the first command above, in 1.0 to 1.2 million messages.
+
+| Without | 1 ms | 200 ms | 500 ms | Kept |
+|---|---|---|---|---|
+| Nothing | 1,046 | 1,784 | 2,667 | |
+| The wait before steps are counted, which follows the hops | 1,046 | 2,454 | 5,075 | Yes |
+| The witness that older steps are not after the parent | 1,064 | 1,784 | 2,667 | Yes. The lab's trucks have one sender, so news hides what it does for an actor with many |
