@@ -95,6 +95,30 @@ class SlowFlowsTest {
     assertThat(busy.scene.engine.questions() > 0).isEqualTo(isOvertaken);
   }
 
+  /** The clerk's fresh message says nothing of the release, but only a search can tell. */
+  @ParameterizedTest(name = "the clerk has heard of it: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSearchDoesNotGoThroughABacklogOfOlderMessages(boolean hasHeard) throws RuleException {
+    var busy = new Backlog(CONFIRMED);
+    Entity clerk = busy.scene.east.start("Clerk", 1);
+    busy.scene.pass(ofMillis(300));
+    Sent release = busy.dock.wakes().sends(new Release(7));
+    Sent word = busy.dock.wakes().sends("later");
+    busy.scene.pass(ofMillis(100));
+    for (int slice = 0; slice < 23; slice++) {
+      IntStream.range(0, 30).forEach(at -> busy.dock.wakes());
+      busy.work(4);
+    }
+    busy.truck.receives((hasHeard ? clerk.receives(word) : clerk.wakes()).sends("fresh"));
+    IntStream.range(0, 8).forEach(at -> busy.truck.receives(busy.mailbox.remove()));
+    busy.truck.receives(release).sends(new Confirm(7));
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(busy.scene.reports()).hasSize(hasHeard ? 1 : 0);
+    assertThat(busy.scene.gaps()).isEmpty();
+    assertThat(busy.scene.engine.questions()).isLessThan(hasHeard ? Long.MAX_VALUE : 15);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 40})
   void olderMessagesCountOnceALaterOneHasOvertakenThem(int older) throws RuleException {

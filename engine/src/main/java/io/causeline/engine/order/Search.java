@@ -309,9 +309,21 @@ public final class Search {
       links.addFirst(new Link(record.cause, visit));
     }
     long previous = graph.previousSince(record, since);
-    if (previous != Stamp.NONE && elements.followsPrevious(record)) {
+    if (previous != Stamp.NONE && elements.followsPrevious(record) && mayHaveHeard(record)) {
       links.add(new Link(previous, visit));
     }
+  }
+
+  /**
+   * Whether the first event may lead to an actor's records before this one. If they took only older
+   * messages, as in a backlog, the search need not go through them slice by slice.
+   */
+  private boolean mayHaveHeard(Vertex record) {
+    return record.newsAge == 0
+        || record.clock - record.newsAge >= since
+        || record.node() == from.node()
+        || record.type.hidesCauses()
+        || graph.coverage.lacksLinks(since, record.clock);
   }
 
   private void meet(Reached.Visit visit, Reached other, boolean isForward) {

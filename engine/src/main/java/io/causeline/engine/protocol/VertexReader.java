@@ -36,6 +36,7 @@ public final class VertexReader {
     record.cause = id - in.signed();
     record.causeIndex = in.count();
     record.previous = id - in.signed();
+    record.newsAge = in.count();
     record.values = in.blob();
     record.followedIn = (flags & VertexWriter.FOLLOWED) == 0 ? 0 : Slices.of(clock) + in.signed();
     if ((flags & VertexWriter.SHORTENED) != 0) {

@@ -31,7 +31,7 @@ public final class VertexWriter {
             | (record.shortened.isEmpty() ? 0 : SHORTENED));
     out.signed(record.id - id).signed(record.clock - clock).int64(record.actor).varint(record.step);
     out.signed(record.id - record.cause).varint(record.causeIndex);
-    out.signed(record.id - record.previous).blob(record.values);
+    out.signed(record.id - record.previous).varint(record.newsAge).blob(record.values);
     if (record.followedIn != 0) {
       out.signed(record.followedIn - Slices.of(record.clock));
     }

@@ -451,6 +451,17 @@ public final class BatchReader {
     return clocks[at] - (hasNews ? newsAges[at] : 0);
   }
 
+  /** For each record that has news, in their order: its place, above how old the news is. */
+  public long[] allNews() {
+    long[] all = new long[count == 0 ? 0 : columns.newsGaps.count];
+    long place = 0;
+    for (int at = 0; at < all.length; at++) {
+      place += columns.newsGaps.numbers[at];
+      all[at] = place << Integer.SIZE | newsAges[(int) place];
+    }
+    return all;
+  }
+
   public @Nullable Shape shape(int at) {
     return shapeIndex(at) < 0 ? null : shapes.get(shapeIndex(at));
   }

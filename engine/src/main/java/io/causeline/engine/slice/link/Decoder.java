@@ -76,7 +76,7 @@ public final class Decoder {
       } else if (header.records() > 0 && Sealer.isMisdated(header)) {
         throw new WireException("its clock was wrong");
       }
-      into.setValues(piece, reader.values());
+      into.setPiece(piece, reader.values(), reader.allNews());
       put(into, start, end - start, defineActors(into, piece));
       return null;
     } catch (WireException unreadable) {

@@ -53,6 +53,9 @@ public final class Records {
   /** By piece; null for those that are not decoded here. */
   private @Nullable BatchValues[] values = new BatchValues[0];
 
+  /** By piece, as {@link BatchReader#allNews}. */
+  private long[][] news = new long[0][];
+
   private int first;
   private long[] words = new long[0];
 
@@ -86,6 +89,7 @@ public final class Records {
     firstPiece = from;
     first = pieces.starts[from];
     values = new BatchValues[to - from];
+    news = new long[to - from][];
     actorCount = 0;
     pieceBytes = 0;
     int count = pieces.starts[to] - first;
@@ -111,9 +115,10 @@ public final class Records {
     return hops.heapBytes() + pieceBytes + 44L * nexts.length + 8L * actors.length;
   }
 
-  void setValues(int piece, BatchValues itsValues) {
+  void setPiece(int piece, BatchValues itsValues, long[] itsNews) {
     values[piece - firstPiece] = itsValues;
-    pieceBytes += itsValues.heapBytes();
+    news[piece - firstPiece] = itsNews;
+    pieceBytes += itsValues.heapBytes() + (long) Long.BYTES * itsNews.length;
   }
 
   int actorCount() {
@@ -295,6 +300,7 @@ public final class Records {
     record.cause = cause(position);
     record.causeIndex = causeIndex(position);
     record.previous = previous(position);
+    record.newsAge = newsAge(position);
     scratch.clear();
     copyValues(position, scratch);
     if (record.type.role.hasAncestry()) {
@@ -302,6 +308,15 @@ public final class Records {
     }
     record.setValues(scratch.toArray());
     return record;
+  }
+
+  private int newsAge(int position) {
+    int piece = piece(position);
+    long[] all = news[piece - firstPiece];
+    long place = position - table.starts[piece];
+    int found = Arrays.binarySearch(all, place << Integer.SIZE);
+    int at = found < 0 ? ~found : found;
+    return at < all.length && all[at] >>> Integer.SIZE == place ? (int) all[at] : 0;
   }
 
   /** Appends the actor's id and the fields. */
