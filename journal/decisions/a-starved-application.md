@@ -38,6 +38,16 @@ The next change is the recorder's, so it needed a new recording, which had 931 v
 - **Every chain asked the archives for the same records.** The lab's flows begin at a thread that once waited for the cluster to form. In a run of under two minutes those records are in memory, so no benchmark showed it.
   A key owner now keeps 8,192 old records for all its keys. Undecided ones are left out, since their outcome changes them.
 
+## News in a search
+
+In a burst on ten machines, one simulator fell 4 s behind, and one window of steps took 94% of all questions. Each asked whether a step was after its trigger.
+News decides that only if all of it is older than the trigger. One fresh message, or a clock that may have fallen, leaves it to a search, which went back through the actor's backlog a slice a round. Meanwhile its forward side grew in each round.
+
+Records now carry their news to a search. It leaves an actor's own order at the first step whose news is older than the first event, less the clocks' error.
+It does not if that event is on the same node, or if any link was lost meanwhile. A backlog of 23 slices behind one fresh message takes 8 questions in place of 44. This was not tried on those machines.
+
+It does not help where the fresh messages have large pasts of their own, as when a group of nodes is behind together. The two cones must then pass each other.
+
 ## Work that was done again
 
 A key that waits is judged again from the top. A report was built from up to four chains, each of which described its events anew, in each of about ten rounds.

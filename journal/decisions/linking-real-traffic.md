@@ -42,8 +42,6 @@ So linking gains a tenth, and with slow hops the archive has half the keys to me
 A spare copy has no directory, so such a question reaches its limit on records sooner. Only records of the last 1.2 s, on nodes with 256 or more in the slice, share a key. A timer's set-up keeps its own.
 Archives of 0.7.0 have a key for each record, and both are asked for.
 
-@DESIGNS@
-
 ## What stands in the way
 
 - **The profile is flat.** Apart from walks, no loop has over 5% of linking. Each record is written four times, and passes about fifteen loops of 2 to 4 ns.

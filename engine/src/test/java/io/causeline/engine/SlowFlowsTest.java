@@ -110,6 +110,7 @@ class SlowFlowsTest {
       busy.work(4);
     }
     busy.truck.receives((hasHeard ? clerk.receives(word) : clerk.wakes()).sends("fresh"));
+    busy.scene.pass(ofMillis(100));
     IntStream.range(0, 8).forEach(at -> busy.truck.receives(busy.mailbox.remove()));
     busy.truck.receives(release).sends(new Confirm(7));
     busy.scene.pass(ofSeconds(2));
@@ -242,6 +243,21 @@ class SlowFlowsTest {
 
     assertThat(scene.reports()).hasSize(way.equals("neither") ? 1 : 0);
     assertThat(scene.engine.questions() > 0).isEqualTo(way.equals("neither"));
+  }
+
+  @Test
+  void aCallbacksSetUpDoesNotCauseItsReadOfTheResult() throws RuleException {
+    Scene scene =
+        scene(
+            "rule paid { when any receives Release(shipment: s)"
+                + " must be caused by Bank sends Ack(shipment: s) within 1s }");
+    scene.pass(ofSeconds(1));
+    Sent ack = scene.east.start("Bank", 1).wakes().sends(new Ack(7));
+    Sent result = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.west.task(scene.west.start("Clerk", 1).receives(ack)).joins(result);
+    scene.pass(ofSeconds(2));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
   }
 
   @Test

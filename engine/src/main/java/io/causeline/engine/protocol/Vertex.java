@@ -52,7 +52,9 @@ public final class Vertex {
   public int causeIndex;
   public long previous = Stamp.UNKNOWN;
 
-  /** How long before its clock its {@linkplain io.causeline.wire.batch.BatchWriter#news news} lies. */
+  /**
+   * How long before its clock its {@linkplain io.causeline.wire.batch.BatchWriter#news news} lies.
+   */
   public int newsAge;
 
   /** In a reply, the slice in which all records that follow this one were found; otherwise 0. */
