@@ -313,7 +313,7 @@ public final class Records {
   private int newsAge(int position) {
     int piece = piece(position);
     long[] all = news[piece - firstPiece];
-    long place = position - table.starts[piece];
+    long place = (long) position - table.starts[piece];
     int found = Arrays.binarySearch(all, place << Integer.SIZE);
     int at = found < 0 ? ~found : found;
     return at < all.length && all[at] >>> Integer.SIZE == place ? (int) all[at] : 0;
