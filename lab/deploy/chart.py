@@ -27,7 +27,8 @@ image: {repository: registry.example/causeline, pullSecrets: [registry]}
 monitors: {memory: 1Gi, args: [--threads=1], javaOptions: "-XX:TieredStopAtLevel=1"}
 witness: {waitSeconds: 0}
 applications:
-  - {name: desk, container: jvm, namespace: shop, variable: JDK_JAVA_OPTIONS, options: {spool-mb: 8}}
+  - {name: desk, container: jvm, namespace: shop, variable: JDK_JAVA_OPTIONS,
+     options: {spool-mb: 8, service: desks}}
   - {name: till, namespace: shop, variable: _JAVA_OPTIONS, sysNice: true}
   - {name: tuned, namespace: shop, variable: _JAVA_OPTIONS}
   - {name: fed, namespace: shop, variable: _JAVA_OPTIONS}
@@ -217,7 +218,8 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
     environment = kubelet.command(server, pod, container, places).environment
     expect("it keeps its own options", environment["JAVA_TOOL_OPTIONS"], "-Down=1")
 
-    rules = {"name": "rules", "text": "rule none { never Clerk sends Shipped }"}
+    text = 'applies to service "desks" rule none { never Clerk sends Shipped }'
+    rules = {"name": "rules", "text": text}
     expect_soon("a rule is installed", lambda: run.call(0, "rules", rules)[0], 200)
     settings = map("=".join, environment.items())
     desk = Program("desk", ["env", *settings, *desk_command(run)], run.work / "desk.log")
@@ -225,6 +227,7 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
     desk.wait_for("ready")
     name = pod["metadata"]["name"]
     expect_soon("its agent joins from another namespace", nodes, {name: "live"})
+    expect("it has its service", run.call(0, "status")[1]["nodes"][0].get("service"), "desks")
 
     def is_reported() -> bool:
         desk.tell("ship 1")

@@ -90,8 +90,14 @@ class AllHooksTest {
       }
     }
     assertThat(idle)
-        .as("the hooks for older releases or for Scala 3")
-        .containsExactly("DrainOfScala3", "LeaveSubstreamOfScala3", "TakeFromList");
+        .as("the hooks for older releases, for Pekko 2 or for Scala 3")
+        .containsExactly(
+            "DrainOfScala3",
+            "EndAfterBatches",
+            "JoinBatch",
+            "LeaveBatch",
+            "LeaveSubstreamOfScala3",
+            "TakeFromList");
   }
 
   private static boolean replaces(Site site) {
