@@ -1,0 +1,30 @@
+# The tenfold burst, with a queue
+
+`bench/burst 10` at 39f2832f, with seed 7301, on a quiet virtual machine of 32 cores. Each column is one run. Neither had a false, missed or late answer.
+
+| | All five monitors | `KILL=2` |
+|---|---|---|
+| Of 15,687 violations, reported within 10 s | All | 57% |
+| Reported by the time of `verify` | All | 73%, and checking was still under way |
+| Gaps | None | 196, over 79% of the triggers |
+| The longest answer | 7.7 s | 8.5 s |
+| Idle cores in the burst | 18 to 36% | 22 to 46% |
+| To the disk, a second | 0.5 to 1.2 GB | 0.6 to 0.8 GB |
+
+## With all five
+
+`checkedThrough` was at most 4.2 s old during the burst. Its worst, 6.8 s, came 15 s after it, when the ledger stood still for 2.7 s and a sync took 0.4 s. The disk was still writing 0.6 GB a second then.
+
+## With two killed
+
+| Seconds | Linked, millions a second | Judging's lag | The busiest `slices` thread | The collector | Idle |
+|---|---|---|---|---|---|
+| 60 to 65, before the kill | 14.4 | 2 s | 22% | 2% | 31% |
+| 65 to 75 | 12.2 | 8 to 10 s | 30 to 49% | 4 to 6% | 22 to 31% |
+| 75 to 85 | 4.2 | 13 to 18 s | 29 to 37% | 4 to 5% | 61 to 70% |
+| 85 to 100 | 0 | 22 to 33 s | 77 to 86% | 14 to 17% | 49 to 65% |
+
+Three monitors nearly carried the burst at first. But a takeover begins about 8 s behind, which leaves no time to catch up in.
+Then checking stood still with most cores idle, while one thread was busy and heaps were collected in full, from 12 GB to 6 or 7. Waits for the disk were few: 11 s in all for the `slices` threads.
+
+We first took the linkers to be making indexes again. But the timeline counts `slices` among them, and that thread explains most of their share.
