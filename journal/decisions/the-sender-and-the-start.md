@@ -1,6 +1,6 @@
 # The sender's cost for each record, and the application's start
 
-Issue 62 asked for half the sender's cost, a start that is 0.4 s longer in place of 0.84 s, and no hooks on the framework's own traffic. **None of the three is reached.**
+Issue 62 asked for half the sender's cost, a start that is 0.4 s longer in place of 0.84 s, and no hooks on the framework's own traffic. **Neither of the first two is reached.**
 
 ## The sender
 
@@ -36,20 +36,42 @@ Of the main thread's 2,101 ms in one profile, the agent took these. The probe's 
 | The weaver's and the installer's initializers | 91 |
 
 The first weave's result is now kept, which removes the second. The main thread's processor time until the start, as the median of 9 runs on crowded cores, was 1,711 ms with no agent, 2,430 before and 2,322 after.
-The runs' ranges are over 600 ms wide, so that shows no gain by itself. The rest would take one of these, and neither was built:
+The runs' ranges are over 600 ms wide, so that shows no gain by itself. The rest would take one of these, which were not built at first:
 
 - Weave on another thread while the application starts. A class that loads meanwhile must wait for it, under a class loader's lock.
 - Trust a jar that is known by its hash, and skip the trial and the probe. Another agent may have changed its classes.
 
+### A spare thread gained nothing
+
+The first of those was then built. A thread read and wove the framework's classes from the class path while the application started, and a loading class took its result if it was ready, and never waited.
+On 3 quiet cores, as the median of 9 starts whose ranges are 0.5 s wide:
+
+| No agent | Before | With the day's other changes | And the spare thread |
+|---|---|---|---|
+| 1.32 s | 2.39 | 2.51 | 2.51 |
+
+The start seems short of processor time and not of threads: on crowded cores `premain` took about 400 ms, the trial weave 340, the probe 600 to 700, and the agent's process 900. The thread was removed. More cores were not tried.
+
+| Also rejected | Why |
+|---|---|
+| Run the probe beside the application's start | Two threads that initialise Scala's classes can deadlock |
+| Run the probe later | The node would be judged before its hooks were known to work |
+| Keep woven classes on disk | The first start in a container has no such cache |
+
+## The sender again
+
+A profile of a burst in `local` was flat: `Column.pack` 14%, yielding 9%, TLS 7%, emptying `WordTable` 7%, and counting leading zeros 6%, which the quick compiler does not turn into one instruction.
+At the steady rate, reading the unchanged credentials took 5%, and the search for dead nodes 6%.
+
+The process no longer yields when it has idle priority, and reads credentials only if their files have changed. `WordTable` has slots of four bytes, and is emptied by moving a base.
+
+| Percent of a core, on shared cores | Before | Without the yields and reading | And with C2 |
+|---|---|---|---|
+| Burst, two runs | 6.25, 6.56 | 5.27, 5.45 | 5.27, 6.25 |
+| Steady, one run | 1.62 | 1.40 | 2.16 |
+
+A process with no record to send takes 0.65%. [The agent's time](the-agents-time.md) has the figures from quiet cores.
+
 ## The framework's own traffic
 
-Not changed. In `sharded`, `bench/mirror footprint` counts 533 calls into the agent, 4,136 instructions, and 313 lines of code and 138 of data for each operation.
-All inlined hooks together, among them those in Artery's streams, touch at most 33 and 27 lines, since each tests one field. So little is to be had there.
-
-| Hook | Calls | Instructions | Lines |
-|---|---|---|---|
-| `Receive.enter` | 15.2 | 1,171 | 131 |
-| A mailbox's run in the fork-join pool, in and out | 13.8 | 814 | 122 |
-| `Send.enter` | | 791 | 65 |
-
-The mailbox's run is the one to remove next. What mere attaching costs is still not explained: that needs runs which leave out the streams' hooks, the probe, and all hooks in turn, on quiet cores.
+That has [its own entry](the-frameworks-own-traffic.md). We had guessed that little was to be had in Artery's streams, since all inlined hooks together touch at most 60 lines, and that a mailbox's run was the thing to remove. Both held for the lines.

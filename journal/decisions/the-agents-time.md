@@ -1,0 +1,32 @@
+# Where the agent's time goes
+
+The promise is that an application's p99 rises by at most 3%. **It is still broken.** Each step towards it was measured by itself, in whole JVMs.
+
+## Each step by itself
+
+`bench/mirror run --cores-a-node 2 --phases steady:38-58`, with one variant for each row, on a quiet machine of 32 cores. So the JVMs are young, and have a core less than in [the manual's runs](../../docs/agent-cost.md).
+Changes are in percent, with 95% intervals. Processor time includes the agent's process. The last two columns are in percent of a core. The rows that leave parts out used switches that were never released.
+
+| `sharded`, 8 rounds | p99 | p50 | Processor time | Compilers | The agent's process |
+|---|---|---|---|---|---|
+| No agent | 5,366 µs | 2,194 µs | 41% busy | 1.04 | |
+| Only the agent's process and its threads | | +0.6 (-1.4 to 2.7) | +1.2 (0.1 to 2.2) | 1.10 | 0.64 |
+| And the added fields and the probe, with no hook | | +0.9 (-0.9 to 2.8) | +1.8 (0.9 to 2.7) | 1.40 | 0.65 |
+| The whole agent, before | +16 (-6 to 45) | +5.9 (4.7 to 7.3) | +4.7 (4.1 to 5.3) | 1.21 | 1.42 |
+| With [mailboxes and frames past the hooks](the-frameworks-own-traffic.md) | +13 | +6.1 (5.4 to 6.8) | +5.0 (4.4 to 5.7) | 1.56 | 1.39 |
+| With all routes, shared writers and [the sender's changes](the-sender-and-the-start.md) | +11 | +5.4 (4.1 to 6.8) | +4.5 (3.6 to 5.4) | 1.43 | 1.10 |
+| And [generated writers](the-generated-core.md) | +16 (-2 to 38) | +6.0 (4.6 to 7.5) | +4.8 (3.9 to 5.7) | 1.58 | 1.10 |
+
+| `accounts`, 6 rounds | p99 | p50 | Processor time | Compilers | The agent's process |
+|---|---|---|---|---|---|
+| No agent | 8,435 µs | 3,053 µs | 49% busy | 1.56 | |
+| The whole agent, before | +19 (8 to 31) | +15.3 (13.8 to 16.8) | +10.4 (9.8 to 11.0) | 1.77 | 2.28 |
+| With mailboxes and frames past the hooks | +18 | +15.1 | +10.0 | | 2.25 |
+| And generated writers | +22 | +15.8 | +10.2 | | |
+| With all routes, shared writers and the sender's changes | +17 (6 to 28) | +12.4 (10.9 to 14.0) | +8.4 (7.7 to 9.0) | 1.97 | 1.85 |
+| And generated writers | +22 (11 to 33) | +13.0 (11.8 to 14.3) | +8.5 (8.0 to 9.0) | 2.12 | 1.87 |
+
+- **Mere attaching** costs 1.2 points of processor time for the agent's process with nothing to send, and 0.6 for the fields and the probe. The intervals overlap.
+- **A third fewer cache lines gained no time in `sharded`.** The framework touches about 10,000 lines for a message, so the agent's share fell from 4.4% to 3%. The runs cannot tell a gain of one point from none.
+- **`accounts` gained 2 points,** from the journal's route and the sender.
+- **Young JVMs compile more than before.** One run of `bench/mirror traps` on crowded cores found no large method of the framework's that the agent makes them compile again: from 40 to 80 s it had 16 traps, and 14 before, all in its own methods.
