@@ -44,6 +44,7 @@ abstract class OneSliceOwner implements PieceSource, Post, Owners {
   int errorOfFirstSlice;
   final MemoryNode node;
   final SliceOwner owner;
+  private final ArchiveKeeper archive;
 
   private record Held(BatchHeader header, byte[] bytes) implements Piece {}
 
@@ -54,12 +55,8 @@ abstract class OneSliceOwner implements PieceSource, Post, Owners {
     config.threads = 2;
     config.recordsWorthAThread = 0;
     config.executor = linking::add;
-    owner =
-        new SliceOwner(
-            config,
-            this,
-            new ArchiveKeeper(config, index(), MemoryFiles::new, this, () -> {}, problem -> {}),
-            this);
+    archive = new ArchiveKeeper(config, index(), MemoryFiles::new, this, () -> {}, problem -> {});
+    owner = new SliceOwner(config, this, archive, this);
   }
 
   void startAt(long time, int id) {
@@ -92,6 +89,7 @@ abstract class OneSliceOwner implements PieceSource, Post, Owners {
   boolean tick() {
     var roster = List.of(new NodeState(1, "east", START, NodeState.Status.LIVE, 0));
     var rules = new RuleEdition(1, List.of(), List.of());
+    archive.tick();
     return owner.tick(
         new Situation(
             now,
