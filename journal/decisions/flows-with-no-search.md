@@ -83,7 +83,8 @@ Printing the cells that missed showed walks that ended at a record of the JVM's 
 
 ## What is left
 
-- The rules of more shapes at 200 ms still ask 17 in 1,000 after 40 s, while the engine learns which messages carry their keys.
+- The rules of more shapes at 200 ms ask 14 in 1,000 over 150 s. Learning which actors carry their keys takes 40 s, since events that were filed before a hint still ask. They then ask under 2, but for 6 to 15 in the 20 s after the hint for long paths has lapsed, which happened twice.
+- Small recordings of real JVMs ask 1.8 in 1,000 (`fast`), 2.0 (`slow`), 3.0 (`entrances`) and 1.7 (`journal`), with their reports' chains.
 - [A starved application](a-starved-application.md) and [joins](both-causes-of-a-read.md) have entries of their own. With their changes, 500 ms asks 2.6, where the same command had come to 3.4.
 
 ## Are the older witnesses still needed?

@@ -32,7 +32,7 @@ Late checking says how many triggers it left in all copies together. Each copy i
 
 ## Release 0.7.0
 
-One run each, on 32 idle cores. [Performance](../../docs/performance.md#the-real-load) has the verdicts. These are ns a message. Threads that ended meanwhile are missing from the rows, but not from the total.
+One run each, on 32 idle cores. `fast` passed, at 262,000 messages a core-second. `slow` gave 110,000 with 19% of its triggers under a gap, and `entrances` 116,000 with 7%. [Later runs](linking-real-traffic.md) have their own entry. These are ns a message. Threads that ended meanwhile are missing from the rows, but not from the total.
 
 | Thread | Simulator | `fast` | `slow` | `entrances` |
 |---|---|---|---|---|
