@@ -29,6 +29,9 @@ The next change is the recorder's, so it needed a new recording, which had 931 v
 | All of the above, with news beside a dated cause | 60,068 | 20,666 | |
 | Chains go on where they had to wait, and all keys share old records | 51,792 | 13,333 | 732 |
 
+Four copies of the second recording were played to both builds side by side, once, on busy cores, with the same 2,788 reports. The new build has all that landed meanwhile.
+In its three worst stretches of 10 s, a message took 72, 35 and 11 µs before, and 33, 12 and 5 after. The first stretch has the compilers' start.
+
 ## Three causes that nobody had guessed
 
 - **A stalled sender hid its own messages.** Whether a cause was recent enough to follow was judged by its node's pace in the receive's slice. A starved node has hardly any, so a message of 1.6 s passed for a timer of long ago.
@@ -59,6 +62,11 @@ At first these kept events counted as the searches' records do, and three tests 
 | News for a whole node | Entities start all the time, and each start may follow a stop elsewhere. It would nearly always say nothing |
 | Explaining a report while its causes are fetched | It needs a second, scratch chain, and saves about four rounds of 14 |
 | Owners that pass a walk on among themselves | The causes take fewer rounds than the effects, beside which they are now fetched |
+
+## Tests
+
+The property test catches a search that takes any news for old, in 12 of 400 cases, and one that trusts news about the first event's own actor, in 4 of 600.
+Only `SlowFlowsTest` tests the word that holds both a date and news.
 
 ## What is left
 

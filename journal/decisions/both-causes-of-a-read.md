@@ -24,3 +24,6 @@ One recording of Ditto, with 341 writes and 117 new things, was played to the en
 | All questions | 2,847 | 1,530 |
 
 We take what is left for requests that cross a slice's end, which at 20 a second are too few for an exchange of witnesses, and for a `through` with more senders than a cell lists. Neither was proved.
+
+The property test catches a walk that takes any step's previous record for a cause, in 5 of 600 cases. It misses one that turns at the event itself, which `SlowFlowsTest` catches.
+A mutant that turned to the record just before the read survived, and was replaced: that record is nearly always the right one.

@@ -42,6 +42,18 @@ So linking gains a tenth, and with slow hops the archive has half the keys to me
 A spare copy has no directory, so such a question reaches its limit on records sooner. Only records of the last 1.2 s, on nodes with 256 or more in the slice, share a key. A timer's set-up keeps its own.
 Archives of 0.7.0 have a key for each record, and both are asked for.
 
+## Designs that lost
+
+These are from the engine alone, on a tape of 48 real nodes at a tenth of the real load's rate. Shares are of its profile, in which linking has 31%. Each is one run.
+
+| Design | Finding |
+|---|---|
+| Decode only the columns that a walk reads | The index, the scan and the cells read all others but the steps, which take 0.4%. Not built |
+| [Keep no decoded slice](../../experiments/undecoded-slices/README.md), and decode a piece when a question reaches it | Answers went from 2.1 to 5.3%, though questions reach only one piece in nine. Filling the slice's arrays, which it would save, takes 2.0% |
+| Index a slice at its first question | 295 of 300 slices were asked, since a report follows its trigger's effects through its whole window. A late index would also need the slice decoded again. Not built |
+
+**The limit of 90 ns is missed by about eight times on real traffic.** Linking there now takes about 620 ns, by the tenth gained here, and answers 110.
+
 ## What stands in the way
 
 - **The profile is flat.** Apart from walks, no loop has over 5% of linking. Each record is written four times, and passes about fifteen loops of 2 to 4 ns.
