@@ -91,3 +91,67 @@ The archive's thread took 19%, nearly all to read the postings of busy keys. Lat
 Its share changed 14 times in 70 s, and was whole again six seconds after it had been nothing. Each move restored partitions, so it then lagged by its own catching up.
 
 After a machine with 12 nodes was lost, the lag was 12 s for 25 s. Gaps listed 3.2 million keys, and `causeline gaps` took over 20 s.
+
+## The burst again, at 5661ed03
+
+By then backups pulled checkpoints with no cap, a silent monitor got 0.5 s more and not 5, and [no clause was blamed for a surge](blame-in-a-surge.md).
+We had advised that last change from the first run, in which giving way cost more than it saved. **That advice was wrong.**
+
+These hosts were slower, and one simulator fell 4 s behind, so some hops took seconds. The two were taken out 2.9 s after the power loss. Then checking all but stopped,
+until the 180 s without blame had run out, and went on at 6 to 8 million messages a second as soon as a clause could give way.
+Of 17,256 violations, **27.5% were reported in time.** None was false, missed or late.
+
+| In 10 s of the burst, before the fault | |
+|---|---|
+| A report is stored, after its violation | 6.0 s typically, and 9.3 s for the slowest 1% |
+| A monitor's 8 cores | 2.4 to 3.4 computing, 0.4 sending, 0.2 on the disk, 0.1 to 0.3 waiting for it; 0.7 to 3.9 waiting for a core |
+| A message | 2,830 ns, against [a limit of 370](roofline.md). Linking took 1,003 and judging 881 |
+
+`paid-release` asked 94% of all questions. A third of the judging threads' time was in one search, which the next section explains.
+
+## The thousand nodes, at f2c85d17
+
+No more than 500 machines were to be had. So 1,000 simulated nodes ran on 489 machines of 2 cores, all each other's peers, against ten monitors of 8 cores.
+Every simulator held its rate. The median machine was 44% busy, the 90th percentile 66%, and the busiest 96%.
+The leader and another voter were destroyed about 60 s into the load. Ten machines with 20 nodes followed after about 100 s, and each node was declared gone after 20 to 40 s of silence.
+
+| Second | What happened | Violations | In time | With a report or a suspect in the end |
+|---|---|---|---|---|
+| 0 to 70 | Health, and then two monitors die. No gap | 2,790 | **All** | All |
+| 70 to 100 | A storm of 100,000 questions in 5 s, and then another | 1,277 | **74%** | 99.8% |
+| 100 to 150 | Ten machines are lost, with the messages to them. The lag reaches 43 s | 10,421 | 0.2% | **12%** |
+
+None was false, missed or late, and the longest answer took 8.1 s. Another 25,197 violations and reports lay too near the lost machines' last moment for the logs to judge them.
+**Both targets were missed:** 92% were in time until the machines were lost, and 12% were told afterwards, where each should be 99%. Most of those 10,421 are of the flows that the loss itself broke.
+
+| ms after a slice's end, in 18 s of health | Half | 90% | Last | Last, in the worst 1% of slices | Who was last |
+|---|---|---|---|---|---|
+| Pieces arrived, of 1,000 nodes | 118 | 152 | 389 | 1,495 | One node, in 23% of the slices |
+| Stored thrice | 135 | 172 | 423 | 1,527 | The same |
+| Linked | | | 497 | 1,585 | |
+| Judged, of 60 partitions | 1,272 | 1,495 | 1,724 | 2,678 | No partition in over 8% |
+| Covered, of 10 monitors | 2,088 | 2,116 | 2,116 | 3,164 | |
+
+A report was stored 1.4 s after its violation, and the slowest 1% after 2.5 s. A monitor spent 0.31 to 0.57 cores computing, 0.13 to 0.19 sending, 0.05 to 0.07 on its disk and 0.02 waiting for it, and was otherwise idle.
+A slice took 620 ms of processor time against [a limit of 55](where-the-time-goes.md#the-limit): ten young monitors at a tenth of their capacity mostly pay fixed costs.
+The first tail is the slowest of a thousand machines, and adds 240 ms to a slice. The second is keys that wait for answers.
+
+## What stands in the way
+
+**One search spoiled all three runs.** `within 5 steps` counts the steps that an actor took *after* the trigger, in causal order. When a message takes seconds to reach a busy actor,
+that actor has taken many steps meanwhile, and any of them may follow the trigger by accident. `StepWindow.countBackFrom` decides that by a search from both ends, through seconds of the whole fleet's traffic.
+One stalled machine, a shard's hand-over or a starved simulator causes thousands of those at once.
+
+| Measurement | Burst | Thousand |
+|---|---|---|
+| That search's share of the judging threads' time | 33% | 32% |
+| `paid-release`'s share of the questions | 94% | 63% |
+| The slices' one thread, where it was busiest | 87% of a core | 94%, of which three quarters answered alone |
+| The monitors' idle cores meanwhile | 20 to 60% | 35 to 65% |
+
+So the machines wait, and for one thread. An answer that outgrows its share of the room is made again, alone, and cells and witnesses queue behind it.
+Bounding an answer would keep the other rules going. Only a cheaper proof of "no" would get these triggers their verdicts in time.
+For the thousand, we infer a stalled machine from the same profile, and did not find which.
+
+The second obstacle is what a lost machine leaves. Its own broken flows, some 9,000 in 10 s, are nearly all left under a gap with no suspect, since a clause shows at most 300 suspects a second and none near time that is still to be checked late.
+We did not measure which of those two limits cost more.
