@@ -28,3 +28,20 @@ Three monitors nearly carried the burst at first. But a takeover begins about 8 
 Then checking stood still with most cores idle, while one thread was busy and heaps were collected in full, from 12 GB to 6 or 7. Waits for the disk were few: 11 s in all for the `slices` threads.
 
 We first took the linkers to be making indexes again. But the timeline counts `slices` among them, and that thread explains most of their share.
+
+## What stands in the way
+
+We repeated the fault at a tenth of the rate, with a tenth of the nodes and heaps of 1.4 GB, so that pieces had the burst's size. The survivors were then 45 s behind, on cores that other work had filled. One profile of 12 s had these shares:
+
+| Work | Share |
+|---|---|
+| The collector | 22% |
+| The compilers | 20% |
+| Linking | 18% |
+| Answering, mostly to decode whole pieces again | 7% |
+| Judging | 3% |
+
+The `slices` thread spent three quarters of its time on answers. It sends no cells and begins no linking meanwhile, also while it waits for its helpers. In health answering takes about a tenth as much as linking, and here it took over a third.
+
+**That run did not stall as the large one did, so the cause is not proved.** It fits this: behind the present, each question decodes pieces of some 4,000 records for a few of them, and leaves them as garbage.
+The next steps would be to answer on other threads than the one that serves cells, and to decode into memory that is used again.
