@@ -43,5 +43,9 @@ We repeated the fault at a tenth of the rate, with a tenth of the nodes and heap
 
 The `slices` thread spent three quarters of its time on answers. It sends no cells and begins no linking meanwhile, also while it waits for its helpers. In health answering takes about a tenth as much as linking, and here it took over a third.
 
-**That run did not stall as the large one did, so the cause is not proved.** It fits this: behind the present, each question decodes pieces of some 4,000 records for a few of them, and leaves them as garbage.
-The next steps would be to answer on other threads than the one that serves cells, and to decode into memory that is used again.
+That run did not stall as the large one did. But a cluster of 1,000 nodes did, with the same signs, after one machine had stood still for 3 s. In its three worst profiles the `slices` thread spent 79% of its answering time on questions that it had not shared, and only 1% on decoding.
+
+**Questions were shared among threads only once they had decoded 1 MB, or in a turn's second batch.** In a storm their pieces are decoded already, and the first batch of 48 takes the turn's whole 20 ms. So none was ever shared.
+They now are from a turn's start, if the turn before ran out of time. Also, each record that a search reached set a volatile flag, in a method that took 23% of that time. It is now set once.
+
+**The burst has not been run again since.** The storm itself remains, and a single large question still holds up cells. Answering on other threads than the one that serves cells would end that.

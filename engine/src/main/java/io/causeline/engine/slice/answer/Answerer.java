@@ -53,7 +53,10 @@ public final class Answerer {
       Records records = slice.records;
       if (records == null) {
         int piece = slice.table.pieceOf(position);
-        slice.piecesWereRead = true;
+        // Writing it for each record would have the answering threads wait for each other.
+        if (!slice.piecesWereRead) {
+          slice.piecesWereRead = true;
+        }
         records = slice.decodedPieces.get(piece);
         records = records != null ? records : decode(slice, piece);
       }
