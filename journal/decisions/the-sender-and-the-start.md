@@ -50,7 +50,8 @@ On 3 quiet cores, as the median of 9 starts whose ranges are 0.5 s wide:
 |---|---|---|---|
 | 1.32 s | 2.39 | 2.51 | 2.51 |
 
-The start seems short of processor time and not of threads: on crowded cores `premain` took about 400 ms, the trial weave 340, the probe 600 to 700, and the agent's process 900. The thread was removed. More cores were not tried.
+The start seems short of processor time and not of threads: on crowded cores `premain` took about 400 ms, the trial weave 340, the probe 600 to 700, and the agent's process 900. More cores were not tried.
+The thread was removed. It had also made `HeapIT`'s `longQueue` fail at times, since it allocated 1 to 2 MB during that measurement.
 
 | Also rejected | Why |
 |---|---|
