@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import java.util.TreeMap;
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.Checkpoint;
@@ -401,9 +402,20 @@ public final class Engine {
   /** As {@link KeyOwner#adopt}, with the time through which the ledger has the partition. */
   public boolean adopt(int partition, List<byte[]> checkpoints, long storedThrough) {
     stored(partition, storedThrough);
-    return ownerOf(partition)
-        .keys
-        .adopt(partition, checkpoints.stream().map(Pages::copyOf).toList(), situation());
+    return adopt(Map.of(partition, checkpoints));
+  }
+
+  /** The same for several partitions, by their numbers, whose times are {@link #stored}. */
+  public boolean adopt(Map<Integer, List<byte[]>> checkpoints) {
+    Map<Monitor, Map<Integer, List<Pages>>> byOwner = new LinkedHashMap<>();
+    checkpoints.forEach(
+        (partition, saved) ->
+            byOwner
+                .computeIfAbsent(ownerOf(partition), unused -> new TreeMap<>())
+                .put(partition, saved.stream().map(Pages::copyOf).toList()));
+    List<Integer> lost = new ArrayList<>();
+    byOwner.forEach((monitor, own) -> lost.addAll(monitor.keys.adopt(own, situation())));
+    return lost.isEmpty();
   }
 
   /** As {@link KeyOwner#awaitSuspects}. */

@@ -289,9 +289,12 @@ final class Scene {
   }
 
   void adoptAll() {
+    Map<Integer, List<byte[]>> all = new LinkedHashMap<>();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      assertThat(adopt(partition, checkpoints.getOrDefault(partition, List.of()))).isTrue();
+      engine.stored(partition, checkedThrough[partition]);
+      all.put(partition, checkpoints.getOrDefault(partition, List.of()));
     }
+    assertThat(engine.adopt(all)).isTrue();
   }
 
   boolean adopt(int partition, List<byte[]> saved) {

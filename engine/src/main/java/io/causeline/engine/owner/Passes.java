@@ -1,5 +1,9 @@
 package io.causeline.engine.owner;
 
+import java.util.LongSummaryStatistics;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Optional;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.partition.JudgedPartition;
@@ -88,17 +92,42 @@ final class Passes {
     pass.restorePosition(true);
   }
 
-  /** Throws {@link WireException} if the checkpoints cannot be read. */
-  Partition restore(
-      List<Pages> checkpoints, int number, long checkedThrough, BiConsumer<String, Long> removed) {
-    List<Pages> converted =
-        checkpoints.stream().map(it -> OldCheckpoints.convert(it, checkedThrough)).toList();
-    List<ByteReader> readers = converted.stream().map(ByteReader::new).toList();
-    Pass pass = read(chunks, readers, number, new ShownSuspects(), removed);
-    Partition partition = new Partition(pass, checkedThrough);
+  /**
+   * A pass that has been read from its checkpoints.
+   *
+   * @param rest a reader of what follows the pass in each
+   * @param removed by rule, the clocks of the open triggers whose rule has gone since
+   */
+  record Restored(
+      Pass pass, List<ByteReader> rest, boolean hasDebts, Map<String, LongSummaryStatistics> removed) {}
+
+  /** Empty if there are none, or they cannot be read. Threads may read partitions at once. */
+  Optional<Restored> restore(List<Pages> checkpoints, int number, long checkedThrough) {
+    if (checkpoints.isEmpty()) {
+      return Optional.empty();
+    }
+    Map<String, LongSummaryStatistics> removed = new TreeMap<>();
+    BiConsumer<String, Long> noteRemoved =
+        (rule, clock) ->
+            removed.computeIfAbsent(rule, unused -> new LongSummaryStatistics()).accept(clock);
+    try {
+      List<Pages> converted =
+          checkpoints.stream().map(it -> OldCheckpoints.convert(it, checkedThrough)).toList();
+      List<ByteReader> readers = converted.stream().map(ByteReader::new).toList();
+      Pass pass = read(chunks, readers, number, new ShownSuspects(), noteRemoved);
+      return Optional.of(new Restored(pass, readers, Snapshots.hasDebts(converted.get(0)), removed));
+    } catch (WireException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  /** Reads the rest of the checkpoints. Null if that cannot be read. */
+  @Nullable Partition partitionOf(Restored restored, long checkedThrough) {
+    List<ByteReader> readers = restored.rest;
+    Partition partition = new Partition(restored.pass, checkedThrough);
     try {
       ByteReader last = readers.get(readers.size() - 1);
-      if (Snapshots.hasDebts(converted.get(0))) {
+      if (restored.hasDebts) {
         readers.forEach(in -> partition.debts.read(in, room::keep));
       } else {
         boolean hasCopy = last.int8() != 0;
@@ -107,13 +136,13 @@ final class Passes {
         }
       }
       long replacesFrom = last.varint();
-      if (Snapshots.hasDebts(converted.get(0))) {
+      if (restored.hasDebts) {
         partition.coverage.replaceFrom(replacesFrom);
         partition.suspects.readHeldWhileUnread(last);
       }
     } catch (WireException unreadable) {
-      close(pass);
-      throw unreadable;
+      close(restored.pass);
+      return null;
     }
     return partition;
   }

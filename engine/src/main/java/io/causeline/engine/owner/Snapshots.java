@@ -39,7 +39,6 @@ final class Snapshots {
 
   private final Plan plan;
   private final RecordTypes types;
-  private final Row scratch = new Row();
 
   /** Makes an empty pass. */
   interface PassMaker {
@@ -105,7 +104,7 @@ final class Snapshots {
 
   /**
    * Makes a pass from a whole snapshot and the changes after it. Each reader is left at the end of
-   * its snapshot.
+   * its snapshot. Threads may read different partitions at once.
    *
    * @param removed is told the rule and clock of each open trigger whose rule has gone since
    * @throws WireException if they are of another format, or damaged
@@ -125,6 +124,7 @@ final class Snapshots {
     long latestMet =
         Slices.firstMicro(last.nextSlice) + last.coverage.clocks.skewSince(last.judgedThrough);
     pass.scope.output.broken.beginAfter(latestMet);
+    Row scratch = new Row();
     Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
     for (int at = 0; at < readers.size(); at++) {
       ByteReader in = readers.get(at);

@@ -27,6 +27,7 @@ public final class Residences {
   private static final int EDGE_WORDS = 3;
 
   private static final int NODE_BITS = 24;
+  private static final int READ_AHEAD = 64;
 
   /** Stands in the map for all entities, once the heap had no room for them. */
   private static final long ALL = 0;
@@ -221,7 +222,11 @@ public final class Residences {
     long[] actors = Messages.words(in);
     // They come in the order of their hashes, which would pile up in a table that is still growing.
     homes.ensureCapacity(actors.length);
-    for (long actor : actors) {
+    for (int at = 0; at < actors.length; at++) {
+      for (int next = at; at % READ_AHEAD == 0 && next < Math.min(actors.length, at + READ_AHEAD); next++) {
+        warmth += homes.warm(actors[next]);
+      }
+      long actor = actors[at];
       long home = in.varint();
       if (home == 0) {
         homes.remove(actor);

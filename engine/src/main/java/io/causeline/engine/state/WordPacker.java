@@ -6,7 +6,6 @@ import io.causeline.wire.WireException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * Packs the words of a checkpoint's rows against recent ones. One packer writes all the rows, and a
@@ -56,12 +55,17 @@ final class WordPacker {
   }
 
   void read(ByteReader in, long[] words, int count) {
-    byte[] stored = in.blob();
-    byte[] bytes = Arrays.copyOf(stored, stored.length + 1 + Long.BYTES);
+    int stored = in.count();
+    in.skip(stored);
+    if (packed.length < stored + 1 + Long.BYTES) {
+      packed = new byte[2 * (stored + 1 + Long.BYTES)];
+    }
+    byte[] bytes = packed;
+    System.arraycopy(in.bytes(), in.position() - stored, bytes, 0, stored);
     for (int at = 0, end = 0; at < count; at++) {
       int tag = Byte.toUnsignedInt(bytes[end]);
       int length = tag >= SAME ? 0 : tag >= NEAR ? NEAR_BYTES : tag;
-      if (length > Long.BYTES || end + 1 + length > stored.length) {
+      if (length > Long.BYTES || end + 1 + length > stored) {
         throw new WireException("a checkpoint has a damaged row");
       }
       long high = tag >= SAME ? same[tag - SAME] : tag >= NEAR ? near[tag - NEAR] : 0;

@@ -13,6 +13,8 @@ import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -89,10 +91,11 @@ final class Partitions {
   }
 
   void arrange(KeyOwner engine, Assignment assignment, Situation situation, boolean restoring) {
+    Map<Integer, List<Pages>> fetched = new TreeMap<>();
     for (Partition partition : all) {
       boolean owned = assignment.owns(partition.number);
       if (owned && !engine.holds(partition.number)) {
-        adopt(engine, partition, situation, restoring);
+        fetch(partition, situation, restoring, fetched);
       } else if (!owned && engine.holds(partition.number)) {
         // With a last checkpoint, the next owner has next to nothing to take again.
         if (unwrittenBytes < share.roomWith(unwrittenBytes)) {
@@ -105,6 +108,11 @@ final class Partitions {
         keeper.adopted(partition.number);
         partition.restored = null;
       }
+    }
+    if (!fetched.isEmpty()) {
+      adopt(engine, fetched, situation);
+    }
+    for (Partition partition : all) {
       StoredSuspects.Reading shown = partition.suspects;
       if (shown != null && shown.triggers().isCompletedExceptionally()) {
         partition.suspects = suspects.read(situation.now());
@@ -193,7 +201,8 @@ final class Partitions {
     return bits(it -> it.restored != null);
   }
 
-  private void adopt(KeyOwner engine, Partition partition, Situation situation, boolean restoring) {
+  /** Adds its checkpoints to those that are fetched, once they have come. */
+  private void fetch(Partition partition, Situation situation, boolean restoring, Map<Integer, List<Pages>> fetched) {
     if (partition.restored == null) {
       partition.restored =
           restoring
@@ -203,13 +212,18 @@ final class Partitions {
     }
     if (partition.restored.isDone()
         && (partition.suspects == null || !partition.suspects.isAwaited(situation.now()))) {
-      List<Pages> checkpoints = partition.restored.join();
+      fetched.put(partition.number, partition.restored.join());
       partition.restored = null;
-      if (!engine.adopt(partition.number, checkpoints, situation)) {
-        counters.warn(
-            Counters.Count.DISK_ERRORS,
-            "cannot read the checkpoint of partition " + partition.number);
-      }
+    }
+  }
+
+  private void adopt(KeyOwner engine, Map<Integer, List<Pages>> fetched, Situation situation) {
+    for (int lost : engine.adopt(fetched, situation)) {
+      counters.warn(Counters.Count.DISK_ERRORS, "cannot read the checkpoint of partition " + lost);
+    }
+    for (Map.Entry<Integer, List<Pages>> each : fetched.entrySet()) {
+      Partition partition = all.get(each.getKey());
+      List<Pages> checkpoints = each.getValue();
       engine.awaitSuspects(partition.number, situation.now());
       keeper.adopted(partition.number);
       partition.needsWhole = true;
