@@ -75,6 +75,9 @@ public final class EngineConfig {
   /** Whether usual triggers take the short path. Tests turn it off, and demand equal findings. */
   public boolean judgesQuickly = true;
 
+  /** The most slices that a partition takes in one step, if they are at hand. */
+  public int slicesTogether = 4;
+
   /** How many slices a key owner asks for ahead of the one that it needs. */
   public int slicesAhead = 20;
 

@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.protocol.Announcement;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.plan.Plan;
@@ -22,6 +24,9 @@ final class Delivery {
 
   private static final int ANNOUNCEMENT_BYTES = 200;
 
+  /** By so much the clocks' errors of a large fleet vary from slice to slice. */
+  private static final int ERROR_GROWTH_MAX = 10_000;
+
   final Request.Purpose purpose;
   final Outline outline;
   final long partitions;
@@ -31,8 +36,9 @@ final class Delivery {
   final long noFallWithin;
 
   final byte[] message;
+  private final boolean lacksNothing;
   private final byte[] renumberingBytes;
-  private final int[] offsets = new int[Keys.PARTITIONS];
+  private final int[] offsets = new int[ARRAYS * Keys.PARTITIONS + 1];
   private @Nullable Renumbering renumbering;
   private @Nullable Definitions<RecordType> renumberedFor;
 
@@ -65,11 +71,34 @@ final class Delivery {
     noFallWithin = in.signed();
     partitions = in.int64();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      offsets[partition] = in.position();
-      for (int array = 0; has(partition) && array < ARRAYS; array++) {
-        in.skip(wordCount(in) * Long.BYTES);
+      for (int array = 0; array < ARRAYS; array++) {
+        offsets[ARRAYS * partition + array] = in.position();
+        in.skip(has(partition) ? wordCount(in) * Long.BYTES : 0);
       }
     }
+    offsets[ARRAYS * Keys.PARTITIONS] = in.position();
+    lacksNothing = lacksNothing(outline);
+  }
+
+  private static boolean lacksNothing(Outline outline) {
+    boolean whole = outline.extent().whole() && outline.silences().nodes().isEmpty();
+    for (Announcement announcement : outline.announcements()) {
+      whole = whole && Loss.of(announcement).isEmpty();
+    }
+    return whole;
+  }
+
+  /**
+   * Whether it may be taken together with the slice that begins a group. Nothing that it says must
+   * put a verdict in doubt which the slices before it would have given.
+   */
+  boolean mayJoin(Delivery first) {
+    return lacksNothing
+        && first.lacksNothing
+        && unmonitoredUntil == first.unmonitoredUntil
+        && outline.extent().lastSlice() == slice()
+        && outline.rulesVersion() == first.outline.rulesVersion()
+        && outline.clockErrors().worst() <= first.outline.clockErrors().worst() + ERROR_GROWTH_MAX;
   }
 
   /** Reads the length of the next array of words. */
@@ -111,8 +140,24 @@ final class Delivery {
     return Objects.requireNonNull(renumbering);
   }
 
+  ByteReader firstReceivesOf(int partition) {
+    return at(ARRAYS * partition);
+  }
+
   ByteReader cellsOf(int partition) {
-    return new ByteReader(message).reset(message, offsets[partition]);
+    return at(ARRAYS * partition + 1);
+  }
+
+  ByteReader edgesOf(int partition) {
+    return at(ARRAYS * partition + 2);
+  }
+
+  private ByteReader at(int array) {
+    return new ByteReader(message).reset(message, offsets[array]);
+  }
+
+  int bytesOf(int partition) {
+    return offsets[ARRAYS * (partition + 1)] - offsets[ARRAYS * partition];
   }
 
   /** The fingerprints of the actors that have stepped. Any thread may ask. */

@@ -73,6 +73,10 @@ final class Flood {
     limits.chainRoom.beginTurn(fetched.bytesForChains() - beyondRoom);
   }
 
+  boolean isRecent(long now) {
+    return now < floodedUntil;
+  }
+
   boolean mayGiveWay() {
     return flooding && !hasTime;
   }

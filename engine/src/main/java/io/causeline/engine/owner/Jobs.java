@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Does the passes' work of one turn, on several threads if there is much. */
 final class Jobs {
@@ -35,7 +34,7 @@ final class Jobs {
   private static final long MICROS_FOR_LATE_SEARCHES = Slices.MICROS / 2;
 
   /** A pass that has something to do in this turn. */
-  record Job(Pass pass, @Nullable Delivery delivery) {}
+  record Job(Pass pass, List<Delivery> deliveries) {}
 
   private final Team team;
   private final Worker[] workers;
@@ -85,18 +84,18 @@ final class Jobs {
           job.pass.hasNews = true;
           workers[thread].beginJob();
           job.pass.resume(workers[thread], () -> stopwatch.getAsLong() >= lateUntil);
-          if (job.delivery != null) {
-            job.pass.take(job.delivery, workers[thread]);
+          if (!job.deliveries.isEmpty()) {
+            job.pass.take(job.deliveries, workers[thread]);
           }
           busyMicros.add(stopwatch.getAsLong() - begunAt);
         };
     long bytes = 0;
     for (Job job : jobs) {
-      bytes +=
-          2_000L * job.pass.answered.size()
-              + (job.delivery == null
-                  ? 0
-                  : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
+      bytes += 2_000L * job.pass.answered.size();
+      if (!job.deliveries.isEmpty()) {
+        Delivery first = job.deliveries.get(0);
+        bytes += first.bytes() / Long.bitCount(first.partitions);
+      }
     }
     boolean isMuch = bytes >= (isBehind ? BYTES_WORTH_SHARING : BYTES_ALONE_MAX);
     long aloneUntil = stopwatch.getAsLong() + (isBehind ? MICROS_WORTH_SHARING : MICROS_ALONE_MAX);

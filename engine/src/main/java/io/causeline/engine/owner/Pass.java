@@ -14,7 +14,6 @@ import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Residences;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -197,6 +196,11 @@ final class Pass {
             && moment.frontier() - judgedThrough() < config.searchMicros / 6);
   }
 
+  /** Whether it is so untroubled that it may take several slices at once. */
+  boolean mayTakeSeveral() {
+    return waiting.size() <= FEW_WAITING && sweepOwedFrom == Long.MAX_VALUE && !outOfRoom;
+  }
+
   boolean isClosed() {
     return closed;
   }
@@ -291,47 +295,18 @@ final class Pass {
     }
   }
 
-  void take(Delivery delivery, Worker worker) {
-    Outline outline = delivery.outline;
-    if (!scope.coverage.fates().isEmpty()) {
-      scope.coverage.fates().tidy(judgedThrough(), open -> losses.getsNoOutcome(open, moment));
-    }
-    losses.take(delivery);
-    if (scope.coverage.crossings().hasOpenWrites()) {
-      scope.coverage.crossings().tidy(judgedThrough());
-    }
-    worker.visit.countKeyless(scope, outline);
-    long end = Slices.lastMicro(outline.extent().lastSlice());
-    long frontier =
-        Math.max(moment.frontier(), end - scope.coverage.clocks.skewSince(moment.frontier()));
-    long kept = Math.min(config.searchMicros, outline.retentionMicros());
-    scope.stepWait.review(moment.frontier(), judgedThrough(), kept / 8, config.stepCountsInVain);
-    // Records must not expire in the same step in which they are first judged.
-    long horizon =
-        Math.max(moment.horizon(), Math.min(frontier, Slices.firstMicro(nextSlice) - 1) - kept);
-    moment = new Moment(outline.extent().lastSlice(), frontier, moment.frontier(), horizon);
-    nextSlice = moment.lastSlice() + 1;
-    rows.moveTo(moment.lastSlice());
-
-    scope.slowHopsUntil = outline.hasSlowHops() ? frontier + Timing.PROMISE : scope.slowHopsUntil;
-    scope.recentSteps.add(outline, delivery.stepped());
-    LongLinkedOpenHashSet woken = wake(delivery);
-    ByteReader in = delivery.cellsOf(scope.partition);
-    int receiveWords = worker.read(in);
-    setFirstReceives(worker.words, receiveWords / 4, worker.visit.row);
-    worker.group(in, delivery.renumbering());
+  /** Takes slices that follow each other, and visits each of their keys once. */
+  void take(List<Delivery> deliveries, Worker worker) {
+    moveOn(deliveries, worker);
+    LongLinkedOpenHashSet woken = wake(deliveries);
+    worker.group(deliveries, scope.partition);
+    setFirstReceives(deliveries, worker);
+    worker.putLikeKeysTogether();
     worker.visit.historiesAhead.warm(scope.ended);
     addNews(worker, woken);
-    int edgeWords = worker.read(in);
-    long skew = scope.coverage.clocks.skewSince(moment.previousFrontier());
-    residences.add(
-        worker.words,
-        edgeWords,
-        end,
-        skew,
-        (node, other) ->
-            scope.coverage.nodeClocks.skewOfNodes(node, other, moment.previousFrontier()),
-        node -> Math.min(roster.endedAt(node), scope.coverage.cutOffAt(node)));
+    for (Delivery delivery : deliveries) {
+      addEdges(delivery, worker);
+    }
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);
     Row row = worker.visit.row;
@@ -345,27 +320,80 @@ final class Pass {
     }
   }
 
+  private void moveOn(List<Delivery> deliveries, Worker worker) {
+    if (!scope.coverage.fates().isEmpty()) {
+      scope.coverage.fates().tidy(judgedThrough(), open -> losses.getsNoOutcome(open, moment));
+    }
+    long frontier = moment.frontier();
+    long kept = config.searchMicros;
+    long lastSlice = 0;
+    for (Delivery delivery : deliveries) {
+      Outline outline = delivery.outline;
+      losses.take(delivery);
+      worker.visit.countKeyless(scope, outline);
+      lastSlice = outline.extent().lastSlice();
+      long end = Slices.lastMicro(lastSlice);
+      frontier = Math.max(frontier, end - scope.coverage.clocks.skewSince(frontier));
+      kept = Math.min(kept, outline.retentionMicros());
+      scope.slowHopsUntil = outline.hasSlowHops() ? frontier + Timing.PROMISE : scope.slowHopsUntil;
+      scope.recentSteps.add(outline, delivery.stepped());
+    }
+    if (scope.coverage.crossings().hasOpenWrites()) {
+      scope.coverage.crossings().tidy(judgedThrough());
+    }
+    scope.stepWait.review(moment.frontier(), judgedThrough(), kept / 8, config.stepCountsInVain);
+    // Records must not expire in the same step in which they are first judged.
+    long horizon =
+        Math.max(moment.horizon(), Math.min(frontier, Slices.firstMicro(nextSlice) - 1) - kept);
+    moment = new Moment(lastSlice, frontier, moment.frontier(), horizon);
+    nextSlice = lastSlice + 1;
+    rows.moveTo(lastSlice);
+  }
+
   /** Each is a key, its send, and the receive's record and actor. */
-  private void setFirstReceives(long[] words, int count, Row row) {
-    long[] keys = new long[count];
-    Arrays.setAll(keys, at -> words[4 * at]);
-    for (int at = 0; at < count; at++) {
-      rows.readAhead(keys, at, count, row);
-      rows.setFirstReceive(keys[at], words[4 * at + 1], words[4 * at + 2], words[4 * at + 3]);
+  private void setFirstReceives(List<Delivery> deliveries, Worker worker) {
+    for (Delivery delivery : deliveries) {
+      long[] words = worker.read(delivery.firstReceivesOf(scope.partition));
+      long[] keys = new long[worker.readCount / 4];
+      int count = 0;
+      for (int at = 0; at < worker.readCount; at += 4) {
+        if (!worker.setFirstReceive(words[at], words[at + 1], words[at + 2], words[at + 3])) {
+          System.arraycopy(words, at, words, 4 * count, 4);
+          keys[count++] = words[at];
+        }
+      }
+      for (int at = 0; at < count; at++) {
+        rows.readAhead(keys, at, count, worker.visit.row);
+        rows.setFirstReceive(keys[at], words[4 * at + 1], words[4 * at + 2], words[4 * at + 3]);
+      }
     }
   }
 
-  private LongLinkedOpenHashSet wake(Delivery delivery) {
+  private void addEdges(Delivery delivery, Worker worker) {
+    long[] edges = worker.read(delivery.edgesOf(scope.partition));
+    residences.add(
+        edges,
+        worker.readCount,
+        Slices.lastMicro(delivery.outline.extent().lastSlice()),
+        scope.coverage.clocks.skewSince(moment.previousFrontier()),
+        (node, other) ->
+            scope.coverage.nodeClocks.skewOfNodes(node, other, moment.previousFrontier()),
+        node -> Math.min(roster.endedAt(node), scope.coverage.cutOffAt(node)));
+  }
+
+  private LongLinkedOpenHashSet wake(List<Delivery> deliveries) {
     LongLinkedOpenHashSet woken = new LongLinkedOpenHashSet(0);
     unknownStepsUntil =
         unknownStepsUntil == Long.MAX_VALUE
-            ? delivery.outline.extent().latestEarlier()
+            ? deliveries.get(0).outline.extent().latestEarlier()
             : unknownStepsUntil;
     if (unknownStepsUntil > moment.previousFrontier()) {
       scope.watches.wakeAll(woken);
     }
-    if (delivery.outline.stepped().length > 0) {
-      withLaterSteps.add(delivery);
+    for (Delivery delivery : deliveries) {
+      if (delivery.outline.stepped().length > 0) {
+        withLaterSteps.add(delivery);
+      }
     }
     withLaterSteps.removeIf(slice -> slice.outline.extent().latest() <= moment.previousFrontier());
     withLaterSteps.forEach(slice -> scope.watches.wake(slice::stepped, woken));

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import java.util.List;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.judge.Visit;
@@ -38,7 +39,7 @@ final class Worker {
   /** An estimate of the events that it has taken, for {@link CostMeter}. */
   final SlotShares events = new SlotShares();
 
-  /** A slice's cells for one partition, each after its key. */
+  /** Some slices' cells for one partition, each after its key. */
   long[] words = new long[1024];
 
   /** The keys among them, and for each where its first cell is. */
@@ -54,6 +55,11 @@ final class Worker {
   private int[] likenesses = new int[256];
 
   private int[] table = new int[512];
+  private int tableMask;
+  private long[] others = new long[256];
+
+  /** How many words the last {@link #read} gave. */
+  int readCount;
 
   Worker(Visit visit, WorkGuard guard) {
     this.visit = visit;
@@ -98,20 +104,24 @@ final class Worker {
         slice + SLICES_GIVEN_UP_BEFORE);
   }
 
-  /** Reads a counted array of words, and returns how many there are. */
-  int read(ByteReader in) {
-    int count = Delivery.wordCount(in);
-    if (words.length < count) {
-      words = new long[2 * count];
-      nexts = new int[words.length];
-    }
-    in.words(words, 0, count);
-    return count;
+  /** Reads a counted array of words, which is good until the next call. See {@link #readCount}. */
+  long[] read(ByteReader in) {
+    readCount = Delivery.wordCount(in);
+    others = others.length < readCount ? new long[2 * readCount] : others;
+    in.words(others, 0, readCount);
+    return others;
   }
 
-  /** Reads the cells, and groups them by key. Each list has the earliest first. */
-  void group(ByteReader in, Renumbering renumbering) {
-    int end = read(in);
+  /** Reads some slices' cells, and groups them by key. Each list has the earliest first. */
+  void group(List<Delivery> deliveries, int partition) {
+    int end = 0;
+    for (Delivery delivery : deliveries) {
+      end += Delivery.wordCount(delivery.cellsOf(partition));
+    }
+    if (words.length < end) {
+      words = new long[2 * end];
+      nexts = new int[words.length];
+    }
     int most = end / (1 + Cell.USES) + 1;
     if (keys.length < most) {
       keys = new long[2 * most];
@@ -121,15 +131,25 @@ final class Worker {
     int size = HashCommon.nextPowerOfTwo(2 * most);
     table = table.length < size ? new int[size] : table;
     Arrays.fill(table, 0, size, 0);
+    tableMask = size - 1;
     keyCount = 0;
-    for (int cell = 1; cell < end; cell += Cell.length(words[cell]) + 1) {
+    // Each list is built from its head, so the latest slice comes first.
+    for (int at = deliveries.size() - 1, from = 0; at >= 0; at--) {
+      ByteReader in = deliveries.get(at).cellsOf(partition);
+      int count = Delivery.wordCount(in);
+      in.words(words, from, count);
+      addCells(from, from + count, deliveries.get(at).renumbering());
+      from += count;
+    }
+    sampleEvents();
+  }
+
+  private void addCells(int from, int end, Renumbering renumbering) {
+    for (int cell = from + 1; cell < end; cell += Cell.length(words[cell]) + 1) {
       renumbering.translate(words, cell, (rule, clock) -> {});
       long key = words[cell - 1];
       visit.historiesAhead.add(key, Cell.type(words[cell]));
-      int slot = (int) key & size - 1;
-      while (table[slot] != 0 && keys[table[slot] - 1] != key) {
-        slot = slot + 1 & size - 1;
-      }
+      int slot = slotOf(key);
       if (table[slot] == 0) {
         keys[keyCount] = key;
         firsts[keyCount] = 0;
@@ -139,10 +159,29 @@ final class Worker {
       insert(cell, table[slot] - 1);
       likenesses[table[slot] - 1] += HashCommon.mix((int) words[cell]);
     }
-    sampleEvents();
-    if (keyCount > FEW_KEYS) {
-      putLikeKeysTogether();
+  }
+
+  private int slotOf(long key) {
+    int slot = (int) key & tableMask;
+    while (table[slot] != 0 && keys[table[slot] - 1] != key) {
+      slot = (slot + 1) & tableMask;
     }
+    return slot;
+  }
+
+  /** Completes the cell of a send, and returns false if that is not among those just grouped. */
+  boolean setFirstReceive(long key, long send, long receive, long actor) {
+    int group = table[slotOf(key)] - 1;
+    boolean found = false;
+    for (int cell = group < 0 ? 0 : firsts[group]; cell != 0; cell = nexts[cell]) {
+      long head = words[cell];
+      if (words[cell + Cell.ID] == send && (head & Cell.HAS_FIRST_RECEIVE) != 0) {
+        words[cell + Cell.firstReceiveAt(head)] = receive;
+        words[cell + Cell.firstReceiveAt(head) + 1] = actor;
+        found = true;
+      }
+    }
+    return found;
   }
 
   /**
@@ -166,7 +205,10 @@ final class Worker {
   }
 
   /** The processor foresees a visit's branches if the visit before took the same ones. */
-  private void putLikeKeysTogether() {
+  void putLikeKeysTogether() {
+    if (keyCount <= FEW_KEYS) {
+      return;
+    }
     int[] starts = new int[LIKENESSES + 1];
     for (int key = 0; key < keyCount; key++) {
       starts[(likenesses[key] & LIKENESSES - 1) + 1]++;
