@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import java.util.TreeMap;
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.Checkpoint;
@@ -56,6 +55,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;

@@ -1,11 +1,11 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.Request;
@@ -34,6 +34,9 @@ final class Delivery {
 
   /** No clock falls along a path in this slice, unless the skew is more than this. */
   final long noFallWithin;
+
+  /** The most bytes that one partition has in it. */
+  final int largestPart;
 
   final byte[] message;
   private final boolean lacksNothing;
@@ -77,6 +80,11 @@ final class Delivery {
       }
     }
     offsets[ARRAYS * Keys.PARTITIONS] = in.position();
+    int largest = 0;
+    for (int array = 0; array < ARRAYS * Keys.PARTITIONS; array += ARRAYS) {
+      largest = Math.max(largest, offsets[array + ARRAYS] - offsets[array]);
+    }
+    largestPart = largest;
     lacksNothing = lacksNothing(outline);
   }
 
@@ -154,10 +162,6 @@ final class Delivery {
 
   private ByteReader at(int array) {
     return new ByteReader(message).reset(message, offsets[array]);
-  }
-
-  int bytesOf(int partition) {
-    return offsets[ARRAYS * (partition + 1)] - offsets[ARRAYS * partition];
   }
 
   /** The fingerprints of the actors that have stepped. Any thread may ask. */

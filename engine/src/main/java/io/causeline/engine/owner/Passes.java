@@ -1,9 +1,5 @@
 package io.causeline.engine.owner;
 
-import java.util.LongSummaryStatistics;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Optional;
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.partition.JudgedPartition;
@@ -21,6 +17,10 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,10 @@ final class Passes {
    * @param removed by rule, the clocks of the open triggers whose rule has gone since
    */
   record Restored(
-      Pass pass, List<ByteReader> rest, boolean hasDebts, Map<String, LongSummaryStatistics> removed) {}
+      Pass pass,
+      List<ByteReader> rest,
+      boolean hasDebts,
+      Map<String, LongSummaryStatistics> removed) {}
 
   /** Empty if there are none, or they cannot be read. Threads may read partitions at once. */
   Optional<Restored> restore(List<Pages> checkpoints, int number, long checkedThrough) {
@@ -115,7 +118,8 @@ final class Passes {
           checkpoints.stream().map(it -> OldCheckpoints.convert(it, checkedThrough)).toList();
       List<ByteReader> readers = converted.stream().map(ByteReader::new).toList();
       Pass pass = read(chunks, readers, number, new ShownSuspects(), noteRemoved);
-      return Optional.of(new Restored(pass, readers, Snapshots.hasDebts(converted.get(0)), removed));
+      return Optional.of(
+          new Restored(pass, readers, Snapshots.hasDebts(converted.get(0)), removed));
     } catch (WireException unreadable) {
       return Optional.empty();
     }

@@ -1,6 +1,5 @@
 package io.causeline.engine.owner;
 
-import java.util.List;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.judge.Visit;
@@ -14,6 +13,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -223,7 +223,9 @@ public final class Residences {
     // They come in the order of their hashes, which would pile up in a table that is still growing.
     homes.ensureCapacity(actors.length);
     for (int at = 0; at < actors.length; at++) {
-      for (int next = at; at % READ_AHEAD == 0 && next < Math.min(actors.length, at + READ_AHEAD); next++) {
+      for (int next = at;
+          at % READ_AHEAD == 0 && next < Math.min(actors.length, at + READ_AHEAD);
+          next++) {
         warmth += homes.warm(actors[next]);
       }
       long actor = actors[at];

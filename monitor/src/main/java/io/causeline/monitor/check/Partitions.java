@@ -202,7 +202,11 @@ final class Partitions {
   }
 
   /** Adds its checkpoints to those that are fetched, once they have come. */
-  private void fetch(Partition partition, Situation situation, boolean restoring, Map<Integer, List<Pages>> fetched) {
+  private void fetch(
+      Partition partition,
+      Situation situation,
+      boolean restoring,
+      Map<Integer, List<Pages>> fetched) {
     if (partition.restored == null) {
       partition.restored =
           restoring
