@@ -17,6 +17,7 @@ import io.causeline.monitor.runaway.Lookout;
 import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.store.SegmentFiles;
+import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a monitor's real stages and engine, with its own clocks and disk. */
 final class SimMonitor {
+  private static final int SLICES_TOGETHER = new EngineConfig(0).slicesTogether;
+
 
   private static final long WAKE_MICROS = 4 * Timeline.MILLI;
 
@@ -179,12 +182,12 @@ final class SimMonitor {
     @Override
     public Loop loop(String stage) {
       return switch (stage) {
-        case "slices" -> new Turns(() -> stages.messages(), Long.MAX_VALUE, () -> microsPerMessage);
+        case "slices" -> new Turns(() -> stages.messages(), Long.MAX_VALUE, 1, () -> microsPerMessage);
         case "keys" ->
-            new Turns(() -> stages.judging().frontier(), 1, () -> microsPerSlice)
+            new Turns(() -> stages.judging().frontier(), SLICES_TOGETHER, Slices.MICROS, () -> microsPerSlice)
                 .unless(() -> keysStandStill);
-        case "checkpoints" -> new Turns(() -> 0, 0, () -> 0).unless(() -> checkpointsHang);
-        default -> new Turns(() -> 0, 0, () -> 0);
+        case "checkpoints" -> new Turns(() -> 0, 0, 1, () -> 0).unless(() -> checkpointsHang);
+        default -> new Turns(() -> 0, 0, 1, () -> 0);
       };
     }
 
@@ -286,6 +289,7 @@ final class SimMonitor {
     private final class Turns implements Loop {
       private final LongSupplier work;
       private final long workPerTurnMax;
+      private final long unit;
       private final LongSupplier price;
       private LongSupplier turn = () -> Timeline.SECOND;
       private BooleanSupplier standsStill = () -> false;
@@ -296,7 +300,8 @@ final class SimMonitor {
       private boolean toiling;
       private boolean woken;
 
-      Turns(LongSupplier work, long workPerTurnMax, LongSupplier price) {
+      Turns(LongSupplier work, long workPerTurnMax, long unit, LongSupplier price) {
+        this.unit = unit;
         this.work = work;
         this.workPerTurnMax = workPerTurnMax;
         this.price = price;
@@ -347,8 +352,10 @@ final class SimMonitor {
         toiling = true;
         long before = work.getAsLong();
         long next = begunAt + turn.getAsLong();
-        long done = Math.max(0, Math.min(workPerTurnMax, work.getAsLong() - before));
-        slicesJudgedSlowly += workPerTurnMax == 1 && microsPerSlice > 0 ? done : 0;
+        long moved = work.getAsLong() - before;
+        long units = moved <= 0 ? 0 : Math.max(1, (moved + unit / 2) / unit);
+        long done = Math.min(workPerTurnMax, units);
+        slicesJudgedSlowly += unit == Slices.MICROS && microsPerSlice > 0 ? done : 0;
         toil(done * price.getAsLong(), next);
       }
 
