@@ -46,7 +46,8 @@ What a turn or a slice costs weighs more at these rates than at the full one. Th
 | Change | Load | Before | After |
 |---|---|---|---|
 | Rows are warmed by their first line and then copied, 64 at a time. Writes to new blocks and far timers wait for a batch. A table's second line is warmed too | Reference; real, fast | 590; 933 | 575; 914 |
-| [The agendas go, and `PlainJudge` comes](plain-triggers.md) | Reference | 575 | About 547 |
+| [The agendas go](plain-triggers.md), for a shortcut | Reference | 575 | 586 |
+| [`PlainJudge`](plain-triggers.md) takes that one's place | Reference; a hundred rules | 547; 1,449 | 508; 1,345 |
 | [A visit is put off](slices-together.md) if all its news lie past the frontier | Real, fast | 910 | 887 |
 | A turn uses loops in place of streams, and skips what only late checking needs. Routine counts are added up in an array | Reference; a hundred rules | 563; 1,571 | 547; 1,449 |
 | Cells are grouped in one pass, and their slots are not renumbered if both engines agree | Reference | 520 | 510 |
@@ -55,7 +56,7 @@ What a turn or a slice costs weighs more at these rates than at the full one. Th
 | An id that is also a field is kept once | Real: fast; slow | 767; 1,249 | 746; 1,305 |
 | [Slices that come together are taken together](slices-together.md) | Reference; real, slow | 493; 1,424 | 458; 1,241 |
 
-The first row's real figure is from its first version, which touched every line. The fourth row's "before" still had the agendas, and its "after" the shortcut that lost, so that change gained about 10 more.
+The first row's real figure is from its first version, which touched every line. The row on loops had agendas before and the shortcut after, so that change gained about 10 more.
 The slow load's loss for the id is the compiler's: it had left a call in the warming loop, which then took 79 ns in place of 10. That loop now has no call.
 
 Half of a real row's words were values, mostly one UUID again and again. The two changes to values also save what the table above does not count:
@@ -66,14 +67,10 @@ Half of a real row's words were values, mostly one UUID again and again. The two
 | Values go with their last use | 159; 85 | 17.2; 23.4 |
 | And an id is kept once | 133; 75 | 15.2; 21.2 |
 
-WHOLE
-
 ## A takeover
 
 A monitor read the checkpoints of its new partitions one after the other, and judged no key meanwhile. At 600,000 messages a second all 60 partitions took 0.8 s to read, of which a survivor of two deaths has 8.
 In a tenfold burst there is up to 25 times as much. They are now read on all its judging threads.
-
-TAKEOVER
 
 ## What failed
 
@@ -86,8 +83,6 @@ TAKEOVER
 | No unrolling and no predication of loops | Nothing for judging, and linking was a tenth dearer |
 
 ## What stands in the way
-
-STANDS
 
 | Worked out and not built | Would save, ns a message |
 |---|---|

@@ -103,7 +103,7 @@ final class Delivery {
   boolean mayJoin(Delivery first) {
     return lacksNothing
         && first.lacksNothing
-        && unmonitored.latestOf(node -> true) == 0
+        && unmonitored.latest() == 0
         && outline.extent().lastSlice() == slice()
         && outline.rulesVersion() == first.outline.rulesVersion()
         && outline.clockErrors().worst() <= first.outline.clockErrors().worst() + ERROR_GROWTH_MAX;

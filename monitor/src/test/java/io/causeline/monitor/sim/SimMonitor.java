@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class SimMonitor {
   private static final int SLICES_TOGETHER = new EngineConfig(0).slicesTogether;
 
-
   private static final long WAKE_MICROS = 4 * Timeline.MILLI;
 
   final String name;
@@ -182,9 +181,14 @@ final class SimMonitor {
     @Override
     public Loop loop(String stage) {
       return switch (stage) {
-        case "slices" -> new Turns(() -> stages.messages(), Long.MAX_VALUE, 1, () -> microsPerMessage);
+        case "slices" ->
+            new Turns(() -> stages.messages(), Long.MAX_VALUE, 1, () -> microsPerMessage);
         case "keys" ->
-            new Turns(() -> stages.judging().frontier(), SLICES_TOGETHER, Slices.MICROS, () -> microsPerSlice)
+            new Turns(
+                    () -> stages.judging().frontier(),
+                    SLICES_TOGETHER,
+                    Slices.MICROS,
+                    () -> microsPerSlice)
                 .unless(() -> keysStandStill);
         case "checkpoints" -> new Turns(() -> 0, 0, 1, () -> 0).unless(() -> checkpointsHang);
         default -> new Turns(() -> 0, 0, 1, () -> 0);
