@@ -9,7 +9,7 @@ The agent refused Pekko 2. With the check lifted, 345 of 360 scenes held, and no
 | `japi.pf.FI` is gone | The start-up probe failed | The probe uses no interface that differs, so one build serves both |
 | An asynchronous boundary passes elements in batches, and a stage's actor queues its messages | Causes were unknown | Hooks on both queues keep a stamp for each element |
 | `flatMap` and `concat` inline small sources | The same | Those stages are followed by what they hold |
-| `mapAsync` has a new buffer | Two scenes had unknown causes | A hook where a result is placed |
+| `mapAsync` has a new buffer | Two scenes had unknown causes | A hook where a result is placed. The first, on `setElem`, never fired: the compiler has inlined that |
 | `ReceiveTimeout` is a case class | Its name no longer fitted | Both names |
 
 ## Which modules
@@ -18,6 +18,8 @@ We could test only the modules whose jars we had. Sharding's hooks fit its sourc
 `agent/on-jars` runs the tests on any folder of jars, for whoever has the rest.
 
 The scenarios cannot be rewritten from 1.7's class files, as they are for Akka, since Java's API has changed. They are compiled again, with one class, `Dialect`, in two versions.
+
+Some failures were true records. Pekko 2 stops even a local system's actors when the JVM exits, keeps a pool's last routee, and has a `Source.range` whose causes are known.
 
 ## Wrong guesses
 
