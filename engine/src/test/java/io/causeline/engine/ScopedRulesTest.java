@@ -79,8 +79,8 @@ class ScopedRulesTest {
 
   /** The order is true, and passes the lost node between two journals. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 20})
-  void aPathThroughTheOtherServiceIsNotDenied(int stepsAfterIt) throws RuleException {
+  @CsvSource({"message, 0", "message, 20", "journal, 0"})
+  void aPathThroughTheOtherServiceIsNotDenied(String onwardsBy, int stepsAfterIt) throws RuleException {
     Scene scene = scene("must be preceded by", "billing");
     Node north = neighbourOfWest(scene);
     loseWest(scene);
@@ -88,8 +88,13 @@ class ScopedRulesTest {
     payment.sends(new Ack(7));
     payment.writes(71, 5);
     scene.pass(ofMillis(300));
-    Scene.Sent unseen = scene.west.start("Bill", 7).recovers(71, 5).sends(new Ack(0));
-    north.start("Tax", 7).receives(unseen).writes(72, 6);
+    Entity unseen = scene.west.start("Bill", 7).recovers(71, 5);
+    if (onwardsBy.equals("message")) {
+      north.start("Tax", 7).receives(unseen.sends(new Ack(0))).writes(72, 6);
+    } else {
+      unseen.writes(LOST_WRITE, 7);
+      north.start("Tax", 7).recovers(LOST_WRITE, 7).writes(72, 6);
+    }
     scene.pass(ofMillis(300));
     Entity dock = scene.east.start("Dock", 7).recovers(72, 6);
     for (int step = 0; step < stepsAfterIt; step++) {
