@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rule applies to the docks, on the east node. The west node is lost, with its entities. */
 class ScopedRulesTest {
@@ -80,7 +79,8 @@ class ScopedRulesTest {
   /** The order is true, and passes the lost node between two journals. */
   @ParameterizedTest
   @CsvSource({"message, 0", "message, 20", "journal, 0"})
-  void aPathThroughTheOtherServiceIsNotDenied(String onwardsBy, int stepsAfterIt) throws RuleException {
+  void aPathThroughTheOtherServiceIsNotDenied(String onwardsBy, int stepsAfterIt)
+      throws RuleException {
     Scene scene = scene("must be preceded by", "billing");
     Node north = neighbourOfWest(scene);
     loseWest(scene);

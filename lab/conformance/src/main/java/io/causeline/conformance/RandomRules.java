@@ -49,7 +49,9 @@ final class RandomRules {
     try {
       List<String> meanings = fingerprints(compile(rules, twists));
       return !twists.contains(Twist.HASH_ADDED)
-          || meanings.equals(fingerprints(compile(rules, twists.contains(Twist.SCOPES) ? Set.of(Twist.SCOPES) : Set.of())));
+          || meanings.equals(
+              fingerprints(
+                  compile(rules, twists.contains(Twist.SCOPES) ? Set.of(Twist.SCOPES) : Set.of())));
     } catch (RuleException refused) {
       return false;
     }
