@@ -8,7 +8,6 @@ import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.NodesById;
-import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Residences;
@@ -300,7 +299,7 @@ final class Pass {
     LongLinkedOpenHashSet woken = wake(deliveries);
     worker.group(deliveries, scope.partition);
     setFirstReceives(deliveries, worker);
-    worker.putLikeKeysTogether();
+    worker.lineUp();
     worker.visit.historiesAhead.warm(scope.ended);
     addNews(worker, woken);
     for (Delivery delivery : deliveries) {
@@ -406,11 +405,7 @@ final class Pass {
 
   private void addNews(Worker worker, int group, LongSet woken) {
     Row row = worker.visit.row;
-    long earliest = Long.MAX_VALUE;
-    for (int cell = worker.firsts[group]; cell != 0; cell = worker.nexts[cell]) {
-      int added = row.append(worker.words, cell);
-      earliest = Math.min(earliest, row.is(added, Cell.UNDECIDED) ? 0 : row.clock(added));
-    }
+    long earliest = worker.addNews(group, row);
     // After a restore no key is watched yet, and one that waits would take this slice for quiet.
     boolean mayHaveStepped =
         (!woken.isEmpty() && woken.remove(row.key)) || (sweepReasons & Visit.STEPS) != 0;

@@ -40,19 +40,25 @@ final class Worker {
   final SlotShares events = new SlotShares();
 
   /** Some slices' cells for one partition, each after its key. */
-  long[] words = new long[1024];
+  private long[] words = new long[1024];
 
   /** The keys among them, and for each where its first cell is. */
   long[] keys = new long[256];
 
-  int[] firsts = new int[256];
+  private int[] firsts = new int[256];
   int keyCount;
 
   /** By a cell's place: where the next cell of its key is, or 0. */
-  int[] nexts = new int[1024];
+  private int[] nexts = new int[1024];
 
   /** By key: a hash of the types of its cells. */
   private int[] likenesses = new int[256];
+
+  /** The cells once they are lined up. By key: where they end, and the earliest clock. */
+  private long[] news = new long[0];
+
+  private int[] newsEnds = new int[256];
+  private long[] earliest = new long[256];
 
   private int[] table = new int[512];
   private int tableMask;
@@ -127,6 +133,8 @@ final class Worker {
       keys = new long[2 * most];
       firsts = new int[2 * most];
       likenesses = new int[2 * most];
+      newsEnds = new int[2 * most];
+      earliest = new long[2 * most];
     }
     int size = HashCommon.nextPowerOfTwo(2 * most);
     table = table.length < size ? new int[size] : table;
@@ -204,11 +212,40 @@ final class Worker {
     firsts[group] = nexts[0];
   }
 
-  /** The processor foresees a visit's branches if the visit before took the same ones. */
-  void putLikeKeysTogether() {
-    if (keyCount <= FEW_KEYS) {
-      return;
+  /**
+   * Puts the keys in the order of their visits, and each one's cells side by side. They are still
+   * in the cache now, and would not be once rows have been read.
+   */
+  void lineUp() {
+    if (keyCount > FEW_KEYS) {
+      putLikeKeysTogether();
     }
+    news = news.length < words.length ? new long[words.length] : news;
+    int end = 0;
+    for (int key = 0; key < keyCount; key++) {
+      long first = Long.MAX_VALUE;
+      for (int cell = firsts[key]; cell != 0; cell = nexts[cell]) {
+        long head = words[cell];
+        first = Math.min(first, (head & Cell.UNDECIDED) != 0 ? 0 : words[cell + Cell.CLOCK]);
+        System.arraycopy(words, cell, news, end, Cell.length(head));
+        end += Cell.length(head);
+      }
+      earliest[key] = first;
+      newsEnds[key] = end;
+    }
+  }
+
+  /**
+   * Adds a key's new cells to its row. Returns the earliest one's clock, or 0 if any is undecided.
+   */
+  long addNews(int key, Row row) {
+    int start = key == 0 ? 0 : newsEnds[key - 1];
+    row.append(news, start, newsEnds[key] - start);
+    return earliest[key];
+  }
+
+  /** The processor foresees a visit's branches if the visit before took the same ones. */
+  private void putLikeKeysTogether() {
     int[] starts = new int[LIKENESSES + 1];
     for (int key = 0; key < keyCount; key++) {
       starts[(likenesses[key] & LIKENESSES - 1) + 1]++;

@@ -56,15 +56,13 @@ public final class Row {
     }
   }
 
-  /** Adds a cell that has just come, and returns it. */
-  public int append(long[] from, int cell) {
-    int count = Cell.length(from[cell]);
+  /** Adds the words of cells that have just come. */
+  public void append(long[] from, int start, int count) {
     if (length + count > words.length) {
       words = Arrays.copyOf(words, 2 * (length + count));
     }
-    System.arraycopy(from, cell, words, length, count);
+    System.arraycopy(from, start, words, length, count);
     length += count;
-    return length - count;
   }
 
   /** Finds the cells, their uses and the notes. Call it before any of those are read. */
