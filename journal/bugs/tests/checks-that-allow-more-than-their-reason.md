@@ -30,7 +30,7 @@ It too was by someone who made none of them, and ran nothing.
 | `LateWithLittleRoomTest` | It runs with no secret for ids. With one, two of its seven cases run out of room, since its sizes suit one identity | Open. Both cases already size their room by the state, so the product may be at fault: with half as much room again, one partition forgets all its open matches, under a gap |
 | `OldCheckpointsTest` | It runs with no secret too. One reader found that weaker, and one found the test stricter | It stands. The old releases wrote those checkpoints with no secret, and a cluster that starts from them has none for its keys |
 | `lab/check upgrade` and `pekko-upgrade` | In the load just after the upgrade, any of 17 rules with no report. Only three have a reason. The last load of the second was made twice as long after it had failed | Fixed. Each of the 17 needs a report. The long load may lack only half the share of reports, so no more than the short one could |
-| The find pause-is-one-row | A count that is 1% too high, and a row for a slow search. Its kill also moved from 100 to 115 s, for no stated reason | The strict form is the open find left-too-high |
+| The find pause-is-one-row | A count that is 1% too high, and a row for a slow search. Its kill also moved from 100 to 115 s, for no stated reason | The kill is at 100 s again. The strict count is the open find left-too-high |
 | The audit's `one_feed` | An overdue gap that is shown out of turn, and never again in its turn | It stands, since `gaps_stay` fails then. The checker's tests now show that |
 | `Explanations` | A fork whose `parting` is in no log goes unchecked | Fixed. The fork is held to the log, and the parting to the report's own links |
 
