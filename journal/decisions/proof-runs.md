@@ -149,8 +149,8 @@ One stalled machine, a shard's hand-over or a starved simulator causes thousands
 | The slices' one thread, where it was busiest | 87% of a core | 94%, of which three quarters answered alone |
 | The monitors' idle cores meanwhile | 20 to 60% | 35 to 65% |
 
-So the machines wait, and for one thread. An answer that outgrows its share of the room is made again, alone, and cells and witnesses queue behind it.
-Bounding an answer would keep the other rules going. Only a cheaper proof of "no" would get these triggers their verdicts in time.
+So the machines wait, and for one thread. We first blamed answers that outgrow their room and are made again. The profile shows something else: each turn's first batch of questions was answered on that thread alone, and used up the turn.
+Sharing that work helps the other rules. Only a cheaper proof of "no" would get these triggers their verdicts in time.
 For the thousand, we infer a stalled machine from the same profile, and did not find which.
 
 The second obstacle is what a lost machine leaves. Its own broken flows, some 9,000 in 10 s, are nearly all left under a gap with no suspect, since a clause shows at most 300 suspects a second and none near time that is still to be checked late.
