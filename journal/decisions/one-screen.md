@@ -67,3 +67,7 @@ So where the trigger's own message leaves beside the fork, `why` gives that line
 Each planted bug is on a line that sends. One on a line that only joins futures, such as `anyOf` for `allOf`, is in no report.
 
 A callback has no line. In `booking` the faulty callback shares its line with its ask, so that bug is easier to place than others of its kind would be.
+
+Two new readers, again models that had seen nothing else, then got those five once each. **One named all five lines from the terminal, and the other all five from the page.**
+Their complaints are not mended. A missing event that came with another key is never called out. "Is it misspelt?" misleads where a class was only sent to dead letters.
+The marks can stand on innocent rows while the faulty one has none, the terminal's `step` column has no legend, and a helper's line is repeated before each caller's.
