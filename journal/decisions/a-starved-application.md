@@ -68,6 +68,13 @@ At first these kept events counted as the searches' records do, and three tests 
 The property test catches a search that takes any news for old, in 12 of 400 cases, and one that trusts news about the first event's own actor, in 4 of 600.
 Only `SlowFlowsTest` tests the word that holds both a date and news.
 
+## On real monitors
+
+Five monitors with heaps of 2.5 GB were sent 24 copies of the second recording: 96 nodes, and about 192,000 messages a second. It was one run on ten crowded cores, whose disk took up to 9.5 s to sync, so its times say little.
+All 21,672 violations were reported, but only 14% in time. At first 52% of the triggers were under a gap, and **0.27% were never checked.** The verifier found nothing false or missed. There were 107 questions in 1,000 messages.
+
+Late checking took over a minute, at only about 10,000 questions and 200 reports a second. We did not profile it. The kind has not run at full size.
+
 ## What is left
 
 Nearly all questions now fetch chains: about 50 for a report that also gains its late match. Most ask each of five owners what followed a few records, since slices go round the monitors.
