@@ -1,5 +1,7 @@
 # Agendas: planning a visit once for each shape of row
 
+They have since been [deleted](plain-triggers.md).
+
 ## The problem
 
 Judging took 538 ns a message in real monitors, against a [limit](roofline.md) of 65. The aim was half. **It is missed: the gain is about a tenth.**

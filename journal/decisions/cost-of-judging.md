@@ -2,7 +2,7 @@
 
 ## The problem
 
-The threads that judge keys took 495 to 590 ns a message in real monitors, the most of any stage. A million messages a core-second would leave them about 200. **That is missed.**
+The threads that judge keys took 495 to 620 ns a message in real monitors, the most of any stage. A million messages a core-second would leave them about 200. **That is missed.**
 
 ## The limit
 
@@ -55,6 +55,8 @@ What a turn or a slice costs weighs more at these rates than at the full one. Th
 | A cell's values go with the last use that needs them | Real: fast; slow | 781; 1,332 | 767; 1,249 |
 | An id that is also a field is kept once | Real: fast; slow | 767; 1,249 | 746; 1,305 |
 | [Slices that come together are taken together](slices-together.md) | Reference; real, slow | 493; 1,424 | 458; 1,241 |
+| Each key's new cells are lined up before any row is read | A hundred rules | 1,197 | 1,126 |
+| A busy key's cells are found by a table that is made in one pass | `more-shapes.rules` | 48, in the profile | Not measured |
 
 The first row's real figure is from its first version, which touched every line. The row on loops had agendas before and the shortcut after, so that change gained about 10 more.
 The slow load's loss for the id is the compiler's: it had left a call in the warming loop, which then took 79 ns in place of 10. That loop now has no call.
@@ -67,10 +69,33 @@ Half of a real row's words were values, mostly one UUID again and again. The two
 | Values go with their last use | 159; 85 | 17.2; 23.4 |
 | And an id is kept once | 133; 75 | 15.2; 21.2 |
 
+## In real monitors
+
+Five monitors on ten cores took a tape of the full reference load, under async-profiler. These are single runs, while other work loaded the host more and more, so **the totals do not compare.**
+Reports' searches and chains, which these changes do not touch, took about the same in each.
+
+| ns a message | Before | Up to the waypoints' row | Up to slices together | Limit |
+|---|---|---|---|---|
+| Visits with news, with reading and storing their rows | 221 | 180 | 208 | 43 for all visits |
+| Visits by timers, and expiry | 59 | 47 | 37 | |
+| Grouping, entities' homes, histories and outlines | 53 | 46 | 47 | 12 |
+| Keys that waited for answers, mostly for reports | 117 | 114 | 109 | 12 |
+| The rest of a turn | 94 | 68 | 76 | 0 |
+| Checkpoints, packing reports, and the like | 77 | 77 | 86 | 23 |
+| **All** | **621** | **532** | **563** | **90** |
+
+In the third run the host was the busiest: linking took 422 ns, against 379 in the second. Each profile's length is known only to about 5%.
+Taking slices together gained little there. Appending cells took 28 ns in place of 14, since four slices' cells had left the cache by the time of their visit. Lining them up was the answer, and has been measured only in the engine.
+
+**Whole monitors were not measured on a quiet machine after these changes,** and nor were a hundred rules. In the engine alone, the gains above add up to about a fifth under the reference rules and 30% under a hundred.
+So we expect a hundred rules still to cost about twice what twenty do, where 1.5 times is wanted. They bring 4.3 times the visits and 3 times the triggers.
+
 ## A takeover
 
 A monitor read the checkpoints of its new partitions one after the other, and judged no key meanwhile. At 600,000 messages a second all 60 partitions took 0.8 s to read, of which a survivor of two deaths has 8.
 In a tenfold burst there is up to 25 times as much. They are now read on all its judging threads.
+
+With four threads on crowded cores, the same state took 214, 160 and 357 ms, against 311, 256 and 228 on one. That is too noisy to show a gain, and it was not tried in a burst.
 
 ## What failed
 
@@ -83,6 +108,12 @@ In a tenfold burst there is up to 25 times as much. They are now read on all its
 | No unrolling and no predication of loops | Nothing for judging, and linking was a tenth dearer |
 
 ## What stands in the way
+
+- **A visit is instructions, spread thin.** It takes about 1,600 ns beside its memory, and run a second time on the same row it is only [a third faster](plain-triggers.md#wrong-guesses). No part of the stage has a tenth: tidying 17 ns a message, plain triggers 32, all other triggers 38, and parsing, the index and compacting about 10 each.
+- **Reports take a quarter.** Sixty a second cost 140 to 160 ns a message with their questions and packing, or about 4 ms each.
+- **A turn runs cold.** Its code has left the cache in the 40 ms since the last one.
+
+So 200 ns would take all of the following, and reports at a quarter of their cost.
 
 | Worked out and not built | Would save, ns a message |
 |---|---|
