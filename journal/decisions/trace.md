@@ -59,3 +59,11 @@ From the archives alone, the first run's 225 million messages took 6.3 s just af
 
 Later runs found seed 7000000300061. A concurrent pair has one report, which is listed under the values of one of its triggers. The other event looked only under its own, and was said to hold.
 In that seed its own trigger did hold, but transfers from A to B and from B to A would break a rule both ways. An event now also looks under the values with which it is a match.
+
+## Sieving on several threads
+
+A story of 70 s of the reference load took 1.4 to 1.7 s on five monitors that shared ten cores. Three quarters of that were the search, in three waves, since the voters read two at a time.
+A monitor's part took about 0.3 s: 53% in the sieve, and 36% in reading the log, a third of that in opening files.
+
+[A patch](../../experiments/parallel-sieve/sieve.patch) reads and sieves four slices at once. We expected half the time. Four stories then took 1.2 to 1.6 s, and a cluster's first took 3.0 s against 2.2.
+That is one run each, on busy cores, and shows no clear gain. So it was not kept. Idle cores were not tried.

@@ -74,3 +74,33 @@ Threads stood in run queues for half as long as they ran, on a machine that was 
 ## What we chose from it
 
 The stages with a limit of 0 took a quarter of the time, and two thirds of the wakings. [Fixed costs](fixed-costs.md) has what was done about them.
+
+## After the fixed costs
+
+The same command on the same machine, with only [those changes](fixed-costs.md). It is one run, of 206 slices. All 4,095 violations were reported in time, with no gap.
+
+| Phase ends, in ms | Half | 90% | Last | Last, in the worst 1% |
+|---|---|---|---|---|
+| The pieces have arrived | 168 | 196 | 201 | 363 |
+| They are stored thrice | 190 | 216 | 218 | 388 |
+| The ledger has passed the slice | 186 | 194 | 194 | 390 |
+| It is sealed; linked; its cells are sent | | | 220; 282; 358 | 393; 455; 533 |
+| Every partition has taken it | 526 | 543 | 543 | 673 |
+| It is judged | 770 | 958 | 1,232 | 1,590 |
+| Its coverage is stored and read | 1,377 | 1,383 | 1,383 | 1,782 |
+
+The typical report was acknowledged after 1,064 ms, and the slowest 1% after 1,706. A slice took 241 ms of processor time, or 4.3 times the limit.
+Each monitor used 0.35 cores for computing, 0.10 for sending and 0.04 for the disk. It waited 0.01 for the disk and 0.19 for a core. The last were last for the same reason as before.
+
+## What stands in the way, outside linking and judging
+
+These stages took 1,050 ns a message, and now take 760. A million messages a core-second would leave them about 450.
+
+| Stage | Limit | Now | What is left |
+|---|---|---|---|
+| Between monitors | 95 | 221 | 81 bytes a message, each copied about nine times between two heaps. In a profile, system calls and TLS are nearly two thirds. Only fewer bytes would help, and [slices in a row](slices-in-a-row.md) save few |
+| The ledger and the API | 0 | 162 | Half is applying 50 reports a second on five monitors. The rest is mostly 30 calls a second through gRPC, each in cold code |
+| The compilers | 0 | 122 | Methods that run 2 to 200 times a second reach their thresholds only now. It should fall towards nothing, but no longer run was measured |
+| Agents | 45 | 95 | 1,000 pings and writes a second, and the monitors' own ten ticks |
+| The archive | 20 | 93 | [Leaving out its pieces or its merges](log-as-archive.md) would save at most 40% and 25% |
+| The log, checkpoints and the collector | 55 | 67 | |
