@@ -42,6 +42,19 @@ final class Flow {
     return events.get(at);
   }
 
+  /** -1 unless one of its events is this record. */
+  int placeOf(long id) {
+    int at = events.size() - 1;
+    while (at >= 0 && get(at).id != id) {
+      at--;
+    }
+    return at;
+  }
+
+  boolean has(long id) {
+    return placeOf(id) >= 0;
+  }
+
   static int last(long set) {
     return Long.SIZE - 1 - Long.numberOfLeadingZeros(set);
   }

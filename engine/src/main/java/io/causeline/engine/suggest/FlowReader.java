@@ -47,6 +47,7 @@ final class FlowReader {
   /** How far a walk goes back through an actor's own steps, which on a busy one never end. */
   private static final int STEPS_A_WALK = 12;
 
+  private static final int TIES_MOST = 6;
   private static final long NO_KEY = 0;
   private static final int NOT_LOOKED_UP = -2;
 
@@ -142,14 +143,25 @@ final class FlowReader {
 
   private void add(Happening what, Spot spot, long key) {
     Flow flow = flows.computeIfAbsent(key, unused -> new Flow());
-    if (flow.events.size() < Flow.EVENTS_MOST) {
-      flow.events.add(new Walk(flow, key, spot).toEvent(what));
-      events++;
-    }
+    add(what, spot, key, flow, TIES_MOST);
     if (events > eventsMost) {
       sampleBits++;
       flows.keySet().removeIf((long other) -> !isSampled(other));
       events = flows.values().stream().mapToLong(it -> it.events.size()).sum();
+    }
+  }
+
+  /** An effect can have its cause's clock, and that cause must still come first. */
+  private void add(Happening what, Spot spot, long key, Flow flow, int tiesLeft) {
+    for (int left = tiesLeft; flow.events.size() < Flow.EVENTS_MOST && !flow.has(spot.id()); left--) {
+      var walk = new Walk(flow, key, spot);
+      Flow.Event event = walk.toEvent(what);
+      if (walk.tie == null || left == 0) {
+        flow.events.add(event);
+        events++;
+      } else {
+        add(Objects.requireNonNull(happeningOf(walk.tie)), walk.tie, key, flow, left - 1);
+      }
     }
   }
 
@@ -164,12 +176,17 @@ final class FlowReader {
     private final long key;
     private final Spot end;
     private final long endsActor;
+    private final long begunAt;
     private final ArrayDeque<Visit> due = new ArrayDeque<>();
     private final List<Flow.Edge> edges = new ArrayList<>(2);
     private long after;
     private long causes;
     private long linked;
     private boolean isBlind;
+
+    /** An earlier event of the flow that has the same clock, and has not been added yet. */
+    private @Nullable Spot tie;
+
     private int stepsLeft = STEPS_A_WALK;
 
     Walk(Flow flow, long key, Spot end) {
@@ -177,13 +194,12 @@ final class FlowReader {
       this.key = key;
       this.end = end;
       endsActor = actorOf(end);
+      begunAt = flow.events.isEmpty() ? end.clock() : flow.get(0).clock();
     }
 
     Flow.Event toEvent(Happening what) {
       visited.clear();
-      if (!flow.events.isEmpty()) {
-        due.add(new Visit(end, true, Set.of()));
-      }
+      due.add(new Visit(end, true, Set.of()));
       for (int left = RECORDS_A_WALK; left > 0 && !due.isEmpty(); left--) {
         visit(due.removeFirst());
       }
@@ -212,7 +228,7 @@ final class FlowReader {
         } else if (isInOrder
             && event.isInActorsOrder()
             && event.actor() == actor
-            && event.clock() < spot.clock()) {
+            && (event.clock() < spot.clock() || (event.clock() == spot.clock() && event.id() < spot.id()))) {
           link(at, new Visit(spot, false, visit.stops));
           isInOrder = false;
         }
@@ -241,19 +257,17 @@ final class FlowReader {
       }
       Spot spot = recent.find(id, from);
       if (spot == null) {
-        int known =
-            IntStream.range(0, flow.events.size())
-                .filter(at -> flow.get(at).id() == id)
-                .findAny()
-                .orElse(-1);
+        int known = flow.placeOf(id);
         if (known >= 0) {
           link(known, new Visit(from, isCause, stops));
         }
-        isBlind |= isCause && known < 0 && after == 0;
+        isBlind |= isCause && known < 0 && after == 0 && !flow.events.isEmpty();
         return;
       }
       long itsKey = keyOf(spot.records(), spot.position());
-      if (spot.clock() >= flow.get(0).clock() && (isCause || itsKey == NO_KEY || itsKey == key)) {
+      if (itsKey == key && spot.clock() == end.clock() && !flow.has(id) && happeningOf(spot) != null) {
+        tie = spot;
+      } else if (spot.clock() >= begunAt && (isCause || itsKey == NO_KEY || itsKey == key)) {
         if (isCause) {
           due.addFirst(new Visit(spot, true, stops));
         } else {

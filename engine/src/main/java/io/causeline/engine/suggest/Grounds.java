@@ -35,7 +35,8 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     boolean isRare = pair.share(pair.ordered) > 1 - EXCEPTIONS_MOST;
     if (all.violated() > 0) {
       kind = kind == Kind.ALWAYS ? Kind.EXCEPTION : kind;
-    } else if (mined != null ? all.unchecked() == 0 : !isRare && all.held() > all.unchecked()) {
+    } else if (!isRare && (mined != null ? all.unchecked() == 0 : all.held() > all.unchecked())) {
+      // The quick reading cannot follow a journal or a topic, as the engine has.
       kind = Kind.ALWAYS;
     }
     boolean isOfUse =
