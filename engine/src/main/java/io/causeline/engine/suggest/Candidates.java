@@ -91,8 +91,18 @@ final class Candidates {
     List<Pair> exceptions =
         cover(rarelyBroken.stream().filter(it -> 2 * it.reversed >= it.triggers - it.ordered));
     exceptions.addAll(cover(rarelyBroken.stream().filter(it -> it.share(it.ordered) >= 0.98)));
+    // What some flows lack is no safe ground for a further rule, however often that one has held.
+    Set<Happening> unreliable =
+        Stream.concat(races.stream(), exceptions.stream())
+            .filter(it -> it.looksBack && it.share(it.ordered) >= NEARLY_ALL)
+            .map(it -> it.other.ofAnybody())
+            .collect(Collectors.toSet());
+    List<Pair> always =
+        always().stream()
+            .filter(it -> it.caused == it.triggers || !unreliable.contains(it.other.ofAnybody()))
+            .toList();
     Map<Kind, List<Candidate>> all = new EnumMap<>(Kind.class);
-    Map.of(Kind.RACE, races, Kind.EXCEPTION, exceptions, Kind.ALWAYS, always())
+    Map.of(Kind.RACE, races, Kind.EXCEPTION, exceptions, Kind.ALWAYS, always)
         .forEach(
             (kind, pairs) ->
                 all.put(kind, pairs.stream().map(it -> new Candidate(it, kind)).toList()));
