@@ -143,6 +143,16 @@ class TrafficStudiesTest {
   }
 
   @Test
+  void anAnswerThatAlwaysComesTooLateIsWhatTheRuleAsksFor() {
+    play(id -> Payment.AFTER_RELEASE);
+
+    Proposal race = suggest("shipment").proposals().get(0);
+
+    assertThat(race.kind()).isEqualTo(Kind.RACE);
+    assertThat(race.text()).contains("when Dock receives Release", "by Shipment receives Ack");
+  }
+
+  @Test
   void theMendedFlowHasNoRaceAndNoRuleThatOthersImply() {
     play(id -> Payment.AWAITED);
 

@@ -31,6 +31,15 @@ final class Candidates {
   /** A message that nobody waits for is seldom a bug unless it is an answer, so few are shown. */
   private static final int ONE_WAY_RACES_MOST = 2;
 
+  /** Races that most flows have, the likeliest bugs first. */
+  private enum Sort {
+    /** An answer that nobody waits for comes in time, so far. */
+    WON,
+    /** The flow goes ahead while an answer or some work is still to come. */
+    LOST,
+    ONE_WAY
+  }
+
   record Candidate(Pair pair, Kind kind) {}
 
   private final FlowTable table;
@@ -69,28 +78,28 @@ final class Candidates {
       // An answer that takes much of the time that was read may often take longer still.
       if (isUsual(after)
           && after.longestMicros < patience / 2
-          && after.share(after.caused) >= NEARLY_ALL) {
+          && after.isNearlyAll(after.caused)) {
         ahead.add(after);
       }
     }
   }
 
   private static boolean isUsual(Pair pair) {
-    return pair.triggers >= TRIGGERS_LEAST && pair.share(pair.inTime) >= NEARLY_ALL;
+    return pair.triggers >= TRIGGERS_LEAST && pair.isNearlyAll(pair.inTime);
   }
 
   /** Each list has its best first. */
   Map<Kind, List<Candidate>> byKind() {
     List<Pair> rarelyBroken =
         Stream.concat(back.stream(), ahead.stream())
-            .filter(it -> it.ordered < it.triggers && it.share(it.ordered) >= NEARLY_ALL)
+            .filter(it -> it.ordered < it.triggers && it.isNearlyAll(it.ordered))
             .toList();
     List<Pair> races =
         cover(rarelyBroken.stream().filter(it -> 2 * it.racing() >= it.triggers - it.ordered));
     races.addAll(usualRaces());
     List<Pair> exceptions =
         cover(rarelyBroken.stream().filter(it -> 2 * it.reversed >= it.triggers - it.ordered));
-    exceptions.addAll(cover(rarelyBroken.stream().filter(it -> it.share(it.ordered) >= 0.98)));
+    exceptions.addAll(cover(rarelyBroken.stream().filter(it -> it.triggers - it.ordered <= Math.max(2, it.triggers / 50))));
     // What some flows lack is no safe ground for a further rule, however often that one has held.
     Set<Happening> unreliable =
         Stream.concat(races.stream(), exceptions.stream())
@@ -144,21 +153,54 @@ final class Candidates {
   private List<Pair> usualRaces() {
     Map<Happening, List<Pair>> byEarlier =
         back.stream()
-            .filter(it -> it.share(it.ordered) < NEARLY_ALL && it.share(it.forked) > 1 - NEARLY_ALL)
+            .filter(it -> !it.isNearlyAll(it.ordered) && it.share(it.forked) > 1 - NEARLY_ALL)
             .filter(it -> it.other.kind() != null)
             .collect(
                 Collectors.groupingBy(it -> it.other, LinkedHashMap::new, Collectors.toList()));
-    List<Pair> races =
+    List<Pair> ranked =
         byEarlier.entrySet().stream()
-            .filter(
-                it -> byEarlier.keySet().stream().noneMatch(later -> causes(it.getKey(), later)))
+            .filter(it -> byEarlier.keySet().stream().noneMatch(later -> causes(it.getKey(), later)))
             .map(it -> lastOfFirstBranch(it.getValue()))
-            .sorted(Comparator.comparingInt(it -> -it.racing()))
+            .sorted(Comparator.comparing(this::sortOf).thenComparingInt(it -> -it.racing()))
             .toList();
-    return Stream.concat(
-            races.stream().filter(it -> answers.contains(it.other)),
-            races.stream().filter(it -> !answers.contains(it.other)).limit(ONE_WAY_RACES_MOST))
-        .toList();
+    List<Pair> races = new ArrayList<>();
+    for (Pair race : ranked) {
+      long oneWay = races.stream().filter(it -> sortOf(it) == Sort.ONE_WAY).count();
+      if (oneWay < ONE_WAY_RACES_MOST && races.stream().noneMatch(better -> mirrors(race, better))) {
+        races.add(race);
+      }
+    }
+    return races.stream().map(it -> sortOf(it) == Sort.LOST ? turnedRound(it) : it).toList();
+  }
+
+  private Sort sortOf(Pair race) {
+    boolean replyGoesAhead =
+        answers.stream()
+            .anyMatch(it -> it.kind() == null && leadsTo(race.other, it) && !leadsTo(race.trigger, it));
+    if (answers.contains(race.trigger) || (replyGoesAhead && !answers.contains(race.other))) {
+      return Sort.LOST;
+    }
+    return answers.contains(race.other) ? Sort.WON : Sort.ONE_WAY;
+  }
+
+  private boolean leadsTo(Happening earlier, Happening later) {
+    Pair pair = table.lookingBack(later, earlier);
+    return !table.isOfSeveral(later) && pair.triggers > 0 && pair.isNearlyAll(pair.ordered);
+  }
+
+  private Pair turnedRound(Pair race) {
+    Pair turned = table.lookingBack(race.other, race.trigger);
+    turned.longestMicros = race.longestMicros;
+    return turned;
+  }
+
+  /** Whether two races are between the same two branches, each of which is ahead at some point. */
+  private boolean mirrors(Pair one, Pair other) {
+    return areInOrder(one.other, other.trigger) && areInOrder(one.trigger, other.other);
+  }
+
+  private boolean areInOrder(Happening one, Happening other) {
+    return one.equals(other) || precedes(one, other) || precedes(other, one);
   }
 
   private Pair lastOfFirstBranch(List<Pair> races) {

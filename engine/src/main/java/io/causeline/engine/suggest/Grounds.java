@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable OfRule later) {
   /** With more violations than this, an order that the quick reading saw is not the rule. */
-  private static final double EXCEPTIONS_MOST = 0.2;
+  private static final double EXCEPTIONS_MOST = 0.3;
 
   private Stream<Tried.OfRule> trials() {
     return Stream.of(mined, later).flatMap(Stream::ofNullable);
@@ -83,8 +83,10 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     List<String> lines = new ArrayList<>();
     lines.add(
         switch (kind) {
-          case RACE ->
-              "%s was earlier on the clock than %s in %d of %d cases. In %d of them no path of the flow's own led from one to the other."
+          case RACE -> pair.reversed > pair.inTime
+              ? "%s did not wait for %s, which came later on the clock in %d of %d cases. No path of the flow's own joined the two."
+                  .formatted(trigger, other, pair.reversed, pair.triggers)
+              : "%s was earlier on the clock than %s in %d of %d cases. In %d of them no path of the flow's own led from one to the other."
                   .formatted(other, trigger, pair.inTime, pair.triggers, pair.racing());
           case EXCEPTION -> order + " nearly always" + howBroken(pair) + ".";
           case ALWAYS ->

@@ -43,6 +43,11 @@ final class Pair {
     return (double) count / triggers;
   }
 
+  /** Whether so many are nearly all the triggers. Among a few, one or two may be exceptions. */
+  boolean isNearlyAll(int count) {
+    return triggers - count <= Math.max(triggers / 10, Math.min(2, triggers / 4));
+  }
+
   double meanDistance() {
     return (double) distance / Math.max(1, inTime);
   }
