@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import java.nio.LongBuffer;
+
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,6 +109,22 @@ class RuleTrialTest {
     assertThat(tried.violations())
         .extracting(Tried.Violation::id)
         .hasSameElementsAs(scene.reports().stream().map(Report::id).toList());
+  }
+
+  @Test
+  void stateThatTheHeapHasNoRoomForIsSpilledOrElseIsAGap() throws RuleException {
+    begin(BY_SENDS);
+    LongStream.range(0, 600).forEach(this::pay);
+    scene.pass(ofSeconds(1));
+    release(0);
+    studies.heapBytes = 2 << 20;
+
+    Tried.OfRule cramped = studies.tryRule(BY_SENDS, "1h");
+    studies.spill = LongBuffer::allocate;
+
+    assertThat(cramped.counts().violated()).isZero();
+    assertThat(cramped.gaps()).anyMatch(Tried.Unseen::hidesTriggers);
+    assertThat(studies.tryRule(BY_SENDS, "1h").inWords()).isEqualTo("1 trigger: 1 held");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import io.causeline.engine.host.StateMemory;
+
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.past.Keepers;
@@ -28,7 +30,7 @@ final class SceneStudies implements Keepers {
   final Scene scene;
   final List<Sighting> catalog = new ArrayList<>();
   long heapBytes = 64 << 20;
-  int fetches;
+  StateMemory spill = longs -> null;
   private final List<Installed.Text> texts = new ArrayList<>();
 
   SceneStudies(EngineConfig config, String rules) throws RuleException {
@@ -54,7 +56,7 @@ final class SceneStudies implements Keepers {
   }
 
   TrialRoom room() {
-    return new TrialRoom(heapBytes, 1, task -> new Thread(task).start(), Report::rule);
+    return new TrialRoom(heapBytes, spill, 1, task -> new Thread(task).start(), Report::rule);
   }
 
   Window last(String since) {
@@ -79,7 +81,7 @@ final class SceneStudies implements Keepers {
 
   @Override
   public synchronized List<CopiesGiven> askAll(CopiesWanted wanted) {
-    fetches++;
+    
     return scene.engine.askAll(Respondent.asking(wanted)).stream()
         .map(answer -> CopiesGiven.read(new ByteReader(answer)))
         .toList();

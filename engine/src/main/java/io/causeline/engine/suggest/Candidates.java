@@ -100,6 +100,14 @@ final class Candidates {
     List<Pair> exceptions =
         cover(rarelyBroken.stream().filter(it -> 2 * it.reversed >= it.triggers - it.ordered));
     exceptions.addAll(cover(rarelyBroken.stream().filter(it -> it.triggers - it.ordered <= Math.max(2, it.triggers / 50))));
+    // A message that reaches the wrong actor can be in order all the same.
+    for (Pair race : races) {
+      exceptions.addAll(
+          rarelyBroken.stream()
+              .filter(it -> it.looksBack && it.trigger.equals(race.trigger) && !it.equals(race))
+              .filter(it -> it.other.ofAnybody().equals(race.other) && unexplained(it) > 0)
+              .toList());
+    }
     // What some flows lack is no safe ground for a further rule, however often that one has held.
     Set<Happening> unreliable =
         Stream.concat(races.stream(), exceptions.stream())
@@ -177,7 +185,8 @@ final class Candidates {
     boolean replyGoesAhead =
         answers.stream()
             .anyMatch(it -> it.kind() == null && leadsTo(race.other, it) && !leadsTo(race.trigger, it));
-    if (answers.contains(race.trigger) || (replyGoesAhead && !answers.contains(race.other))) {
+    boolean isDeadEnd = table.happenings.stream().noneMatch(it -> causes(race.trigger, it));
+    if ((answers.contains(race.trigger) && isDeadEnd) || (replyGoesAhead && !answers.contains(race.other))) {
       return Sort.LOST;
     }
     return answers.contains(race.other) ? Sort.WON : Sort.ONE_WAY;

@@ -1,5 +1,9 @@
 package io.causeline.monitor.study;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import io.causeline.monitor.check.SpillingState;
+
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
@@ -49,9 +53,10 @@ public final class Studies {
   /**
    * What all studies together may use.
    *
+   * @param spillBytes the most disk in {@code folder} for one trial's state, while it runs
    * @param executor it must start each task at once, at a lower priority than checking has
    */
-  public record Means(HeapPool pool, long heapBytes, int threads, Executor executor) {}
+  public record Means(HeapPool pool, long heapBytes, Path folder, long spillBytes, int threads, Executor executor) {}
 
   private final class Job {
     final String id = UUID.randomUUID().toString();
@@ -94,8 +99,11 @@ public final class Studies {
         keepers.pause();
       }
       hasBegun = true;
-      try {
-        return work.apply(new TrialRoom(bytes, means.threads, means.executor, ChainShape::groupId));
+      Path file = means.folder.resolve("study-" + id);
+      try (var spill = new SpillingState(file, 0, means.spillBytes, around.counters())) {
+        return work.apply(new TrialRoom(bytes, spill, means.threads, means.executor, ChainShape::groupId));
+      } catch (IOException noDisk) {
+        throw Refusal.unavailable("this monitor cannot make a scratch file: " + noDisk);
       } finally {
         hasEnded = true;
         giveBack(bytes);
