@@ -2,6 +2,7 @@ package io.causeline.engine;
 
 import java.nio.LongBuffer;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,8 +115,10 @@ class RuleTrialTest {
   @Test
   void stateThatTheHeapHasNoRoomForIsSpilledOrElseIsAGap() throws RuleException {
     begin(BY_SENDS);
-    LongStream.range(0, 600).forEach(this::pay);
-    scene.pass(ofSeconds(1));
+    for (int round = 0; round < 20; round++) {
+      LongStream.range(0, 600).forEach(this::pay);
+      scene.pass(ofMillis(100));
+    }
     release(0);
     studies.heapBytes = 2 << 20;
 

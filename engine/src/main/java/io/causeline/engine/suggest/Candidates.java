@@ -182,14 +182,17 @@ final class Candidates {
   }
 
   private Sort sortOf(Pair race) {
+    if (answers.contains(race.other)) {
+      return Sort.WON;
+    }
+    boolean answerIsUnused =
+        answers.contains(race.trigger)
+            && table.happenings.stream().noneMatch(it -> causes(race.trigger, it));
     boolean replyGoesAhead =
         answers.stream()
-            .anyMatch(it -> it.kind() == null && leadsTo(race.other, it) && !leadsTo(race.trigger, it));
-    boolean isDeadEnd = table.happenings.stream().noneMatch(it -> causes(race.trigger, it));
-    if ((answers.contains(race.trigger) && isDeadEnd) || (replyGoesAhead && !answers.contains(race.other))) {
-      return Sort.LOST;
-    }
-    return answers.contains(race.other) ? Sort.WON : Sort.ONE_WAY;
+            .anyMatch(
+                it -> it.kind() == null && leadsTo(race.other, it) && !leadsTo(race.trigger, it));
+    return answerIsUnused || replyGoesAhead ? Sort.LOST : Sort.ONE_WAY;
   }
 
   private boolean leadsTo(Happening earlier, Happening later) {
