@@ -177,7 +177,7 @@ final class FlowTable {
             .allMatch(it -> it.stop() != null && it.stop().isKeyed()));
   }
 
-  /** Whether such an event mostly comes to an actor or a thread that has set it off. */
+  /** Whether such an event mostly comes to a thread, or to an actor that took part before its sender did. */
   boolean isAnswer(Happening what) {
     long[] own = setsOf(what);
     int answers = 0;
@@ -190,7 +190,8 @@ final class FlowTable {
         List<Long> actors =
             BitSet.valueOf(causes).stream().mapToObj(at -> flow.get(at).actor()).toList();
         boolean comesBack =
-            actors.contains(event.actor()) && actors.get(actors.size() - 1) != event.actor();
+            actors.contains(event.actor())
+                && actors.indexOf(event.actor()) < actors.indexOf(actors.get(actors.size() - 1));
         answers += comesBack || event.stop() == null ? 1 : 0;
         all++;
       }
