@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import java.nio.LongBuffer;
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -17,6 +15,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.report.study.Tried;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.EventKind;
+import java.nio.LongBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.LongStream;

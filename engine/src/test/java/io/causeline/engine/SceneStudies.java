@@ -1,9 +1,8 @@
 package io.causeline.engine;
 
-import io.causeline.engine.host.StateMemory;
-
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.StateMemory;
 import io.causeline.engine.past.Keepers;
 import io.causeline.engine.past.Window;
 import io.causeline.engine.protocol.CopiesGiven;
@@ -81,7 +80,7 @@ final class SceneStudies implements Keepers {
 
   @Override
   public synchronized List<CopiesGiven> askAll(CopiesWanted wanted) {
-    
+
     return scene.engine.askAll(Respondent.asking(wanted)).stream()
         .map(answer -> CopiesGiven.read(new ByteReader(answer)))
         .toList();

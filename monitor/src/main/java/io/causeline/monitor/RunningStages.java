@@ -101,7 +101,12 @@ final class RunningStages implements AutoCloseable {
                   workers.pool("stories", Stories.TELLERS), workers.pool("story-reader", 1)));
       var means =
           new Studies.Means(
-              stages.heap, memory.studyBytes(), config.dir(), Math.min(config.stateBytes(), memory.heapBytes()) / 2, config.threads(), workers.sparePool("studies"));
+              stages.heap,
+              memory.studyBytes(),
+              config.dir(),
+              Math.min(config.stateBytes(), memory.heapBytes()) / 2,
+              config.threads(),
+              workers.sparePool("studies"));
       studies = new Studies(stages.around, stories, means);
       String host = config.bindHost();
       AgentConnection.listen(sockets, host, config.self().agentPort(), stages.intake());

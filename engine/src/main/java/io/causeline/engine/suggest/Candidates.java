@@ -76,9 +76,7 @@ final class Candidates {
       long patience = table.microsMined / 2;
       Pair after = table.lookingAhead(trigger, other, patience);
       // An answer that takes much of the time that was read may often take longer still.
-      if (isUsual(after)
-          && after.longestMicros < patience / 2
-          && after.isNearlyAll(after.caused)) {
+      if (isUsual(after) && after.longestMicros < patience / 2 && after.isNearlyAll(after.caused)) {
         ahead.add(after);
       }
     }
@@ -99,7 +97,10 @@ final class Candidates {
     races.addAll(usualRaces());
     List<Pair> exceptions =
         cover(rarelyBroken.stream().filter(it -> 2 * it.reversed >= it.triggers - it.ordered));
-    exceptions.addAll(cover(rarelyBroken.stream().filter(it -> it.triggers - it.ordered <= Math.max(2, it.triggers / 50))));
+    exceptions.addAll(
+        cover(
+            rarelyBroken.stream()
+                .filter(it -> it.triggers - it.ordered <= Math.max(2, it.triggers / 50))));
     // A message that reaches the wrong actor can be in order all the same.
     for (Pair race : races) {
       exceptions.addAll(
@@ -167,14 +168,16 @@ final class Candidates {
                 Collectors.groupingBy(it -> it.other, LinkedHashMap::new, Collectors.toList()));
     List<Pair> ranked =
         byEarlier.entrySet().stream()
-            .filter(it -> byEarlier.keySet().stream().noneMatch(later -> causes(it.getKey(), later)))
+            .filter(
+                it -> byEarlier.keySet().stream().noneMatch(later -> causes(it.getKey(), later)))
             .map(it -> lastOfFirstBranch(it.getValue()))
             .sorted(Comparator.comparing(this::sortOf).thenComparingInt(it -> -it.racing()))
             .toList();
     List<Pair> races = new ArrayList<>();
     for (Pair race : ranked) {
       long oneWay = races.stream().filter(it -> sortOf(it) == Sort.ONE_WAY).count();
-      if (oneWay < ONE_WAY_RACES_MOST && races.stream().noneMatch(better -> mirrors(race, better))) {
+      if (oneWay < ONE_WAY_RACES_MOST
+          && races.stream().noneMatch(better -> mirrors(race, better))) {
         races.add(race);
       }
     }
@@ -201,7 +204,7 @@ final class Candidates {
   }
 
   private Pair turnedRound(Pair race) {
-    Pair turned = table.lookingBack(race.other, race.trigger);
+    Pair turned = table.lookingBack(/* trigger= */ race.other, /* other= */ race.trigger);
     turned.longestMicros = race.longestMicros;
     return turned;
   }

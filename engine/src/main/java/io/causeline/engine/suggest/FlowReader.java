@@ -29,7 +29,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +152,9 @@ final class FlowReader {
 
   /** An effect can have its cause's clock, and that cause must still come first. */
   private void add(Happening what, Spot spot, long key, Flow flow, int tiesLeft) {
-    for (int left = tiesLeft; flow.events.size() < Flow.EVENTS_MOST && !flow.has(spot.id()); left--) {
+    for (int left = tiesLeft;
+        flow.events.size() < Flow.EVENTS_MOST && !flow.has(spot.id());
+        left--) {
       var walk = new Walk(flow, key, spot);
       Flow.Event event = walk.toEvent(what);
       if (walk.tie == null || left == 0) {
@@ -228,7 +229,8 @@ final class FlowReader {
         } else if (isInOrder
             && event.isInActorsOrder()
             && event.actor() == actor
-            && (event.clock() < spot.clock() || (event.clock() == spot.clock() && event.id() < spot.id()))) {
+            && (event.clock() < spot.clock()
+                || (event.clock() == spot.clock() && event.id() < spot.id()))) {
           link(at, new Visit(spot, false, visit.stops));
           isInOrder = false;
         }
@@ -265,7 +267,10 @@ final class FlowReader {
         return;
       }
       long itsKey = keyOf(spot.records(), spot.position());
-      if (itsKey == key && spot.clock() == end.clock() && !flow.has(id) && happeningOf(spot) != null) {
+      if (itsKey == key
+          && spot.clock() == end.clock()
+          && !flow.has(id)
+          && happeningOf(spot) != null) {
         tie = spot;
       } else if (spot.clock() >= begunAt && (isCause || itsKey == NO_KEY || itsKey == key)) {
         if (isCause) {

@@ -177,7 +177,10 @@ final class FlowTable {
             .allMatch(it -> it.stop() != null && it.stop().isKeyed()));
   }
 
-  /** Whether such an event mostly comes to a thread, or to an actor that took part before its sender did. */
+  /**
+   * Whether such an event mostly comes to a thread, or to an actor that took part before its sender
+   * did.
+   */
   boolean isAnswer(Happening what) {
     long[] own = setsOf(what);
     int answers = 0;

@@ -1,8 +1,7 @@
 package io.causeline.engine.trial;
 
-import io.causeline.engine.host.StateMemory;
-
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.StateMemory;
 import io.causeline.engine.host.Timing;
 import io.causeline.report.Report;
 import io.causeline.wire.Slices;
@@ -19,7 +18,11 @@ import java.util.function.Function;
  * @param groupOf the id that the ledger would give a report's group
  */
 public record TrialRoom(
-    long heapBytes, StateMemory spill, int threads, Executor executor, Function<Report, String> groupOf) {
+    long heapBytes,
+    StateMemory spill,
+    int threads,
+    Executor executor,
+    Function<Report, String> groupOf) {
 
   /** A piece's header, and its entries in the engine's index. */
   private static final long PIECE_BYTES = 160;
@@ -35,7 +38,9 @@ public record TrialRoom(
     var stateLeft = new AtomicLong(part(0.25));
     config.stateMemory =
         longs ->
-            stateLeft.addAndGet(-(long) longs * Long.BYTES) < 0 ? spill.allocate(longs) : LongBuffer.allocate(longs);
+            stateLeft.addAndGet(-(long) longs * Long.BYTES) < 0
+                ? spill.allocate(longs)
+                : LongBuffer.allocate(longs);
     config.threads = threads;
     // An engine indexes the pieces of twice the time that it searches, and a minute.
     long indexed = part(0.12) / PIECE_BYTES / Math.max(1, liveNodes) * Slices.MICROS;

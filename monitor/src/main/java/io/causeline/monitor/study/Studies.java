@@ -1,9 +1,5 @@
 package io.causeline.monitor.study;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import io.causeline.monitor.check.SpillingState;
-
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
@@ -17,6 +13,7 @@ import io.causeline.engine.trial.Recorded;
 import io.causeline.engine.trial.RuleTrial;
 import io.causeline.engine.trial.TrialRoom;
 import io.causeline.ledger.layout.ChainShape;
+import io.causeline.monitor.check.SpillingState;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.story.Stories;
 import io.causeline.report.Times;
@@ -24,6 +21,8 @@ import io.causeline.report.study.Progress;
 import io.causeline.report.study.Study;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +55,13 @@ public final class Studies {
    * @param spillBytes the most disk in {@code folder} for one trial's state, while it runs
    * @param executor it must start each task at once, at a lower priority than checking has
    */
-  public record Means(HeapPool pool, long heapBytes, Path folder, long spillBytes, int threads, Executor executor) {}
+  public record Means(
+      HeapPool pool,
+      long heapBytes,
+      Path folder,
+      long spillBytes,
+      int threads,
+      Executor executor) {}
 
   private final class Job {
     final String id = UUID.randomUUID().toString();
@@ -101,7 +106,8 @@ public final class Studies {
       hasBegun = true;
       Path file = means.folder.resolve("study-" + id);
       try (var spill = new SpillingState(file, 0, means.spillBytes, around.counters())) {
-        return work.apply(new TrialRoom(bytes, spill, means.threads, means.executor, ChainShape::groupId));
+        return work.apply(
+            new TrialRoom(bytes, spill, means.threads, means.executor, ChainShape::groupId));
       } catch (IOException noDisk) {
         throw Refusal.unavailable("this monitor cannot make a scratch file: " + noDisk);
       } finally {
