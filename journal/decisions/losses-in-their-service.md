@@ -42,6 +42,9 @@ The writer saves it with its open steps, so whoever ships a killed JVM's ring gi
 
 `SCOPES` in the property test draws services, and demands every verdict beside the death of another service's host. Its runs have no journal that two clusters share, so `ScopedRulesTest` has those paths, and `rules/scoped-loss.py` real JVMs.
 
+None of 1,500 such cases failed. Five mutants fail 1 to 25 of 100 cases, and four more fail `ScopedRulesTest`.
+A tenth, which skipped the test for an association, changed nothing: an associated node's own loss already puts the associations in doubt.
+
 In that find, with one JVM of another service killed and one frozen, the set with a scope had 30 of 30 violations reported. The same rules with none had all 30 unchecked.
 
 ## Limits

@@ -21,6 +21,8 @@ The scenarios cannot be rewritten from 1.7's class files, as they are for Akka, 
 
 Some failures were true records. Pekko 2 stops even a local system's actors when the JVM exits, keeps a pool's last routee, and has a `Source.range` whose causes are known.
 
+With those allowed for, 935 tests pass on JDK 17. On JDK 25, 951 do, and one of `HeapIT` fails that failed on Pekko 1.7 at that commit too.
+
 ## Wrong guesses
 
 - That a probe which passes shows the hooks to be whole. It passed while 14 stream scenes failed.
