@@ -69,7 +69,7 @@ class LateNodesTest {
   @Test
   void theWaitsForOneNodeAfterAnotherAreOneIncident() {
     for (int node = 0; node < 3; node++) {
-      world.agents.get(node).holdBatchesFor(8_050 * MILLI);
+      world.agents.get(node).holdBatchesFor(8_200 * MILLI);
       pass(11 * SECOND);
     }
 
