@@ -86,3 +86,5 @@ Four earlier runs, two of them with `KILL=2`, were cut off at 420 s by a limit t
 
 It is slower in each pair, by 2, 13 and 6%. The runs are short, and the two scripts choose their last seconds a little differently.
 Sockets, the compilers and the threads under "other" took more, while linking and judging took about as much. That is too little to explain why `capacity` ends early.
+
+## Who goes first
