@@ -56,11 +56,11 @@ public final class ReportText {
     Outline outline = full ? Outline.whole(report) : Outline.of(report);
     OutlineText chain = new OutlineText(outline, report.events(), report.links());
     outline.why().stream().limit(LISTED_MOST).forEach(finding -> page.fact("why", finding));
-    page.fact(
-        "beware",
-        report.neverMatched() && report.matches().isEmpty()
+    String unmatched =
+        report.hangsOn() == null
             ? "no event has ever matched that pattern; is it misspelt?"
-            : null);
+            : "no event had matched that pattern by then; it is misspelt, or the gap hid them";
+    page.fact("beware", report.neverMatched() && report.matches().isEmpty() ? unmatched : null);
     page.fact("with", report.bindings().isEmpty() ? null : ChainLayout.values(report.bindings()));
     page.fact("settled", dated(report.settledAt(), report.wallClocksAheadMs()));
     Trace.of(report.events()).stream()
