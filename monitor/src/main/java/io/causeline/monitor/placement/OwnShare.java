@@ -164,7 +164,10 @@ public final class OwnShare {
       int carried = parts * LOWERED_PERCENT / need;
       int others = mean(since, it -> it.othersPercent) + NOISE_PERCENT;
       int even = parts * others / mean(since, it -> it.own.percent());
-      change(Math.max(othersAreIdle ? 0 : parts / 2, Math.min(carried, even)), nextSlice);
+      int fitting = Math.min(carried, even);
+      // With any share at all, it is still asked for the slices that it was given earlier.
+      int besideIdle = fitting < JOINING_PARTS ? 0 : fitting;
+      change(othersAreIdle ? besideIdle : Math.max(parts / 2, fitting), nextSlice);
     }
   }
 

@@ -43,6 +43,12 @@ class OwnShareTest {
   }
 
   @Test
+  void besideIdleMonitorsItKeepsNoSmallRest() {
+    others = others(5);
+    assertThat(after(2, 6, 70)).isZero();
+  }
+
+  @Test
   void besideBusyMonitorsAStandstillOnlyHalvesIt() {
     assertThat(after(3, 100, 70)).isEqualTo(Share.PARTS / 2);
   }
