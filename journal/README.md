@@ -14,9 +14,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A long chain opens as a list (page-49)](decisions/a-chain-as-a-list.md)
 - [A full log drops its oldest time](decisions/a-full-log-drops.md)
+- [A newcomer's trial of the short manual](decisions/a-newcomers-trial.md)
 - [A queue in place of skips](decisions/a-queue-in-place-of-skips.md)
 - [A streamed response is recorded as an actor of its own](decisions/a-response-is-its-own-actor.md)
 - [A smaller archive](decisions/a-smaller-archive.md)
+- [Checking a starved application](decisions/a-starved-application.md)
 - [Agendas: planning a visit once for each shape of row](decisions/agendas.md)
 - [What the agent costs, and why two targets are missed](decisions/agent-cost.md)
 - [Where the agent hooks, and what a missing hook does](decisions/agent-hooks.md)
@@ -30,6 +32,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The first audit of the divided design](decisions/audit-of-the-divided-design.md)
 - [Batches as packed columns](decisions/batches-as-columns.md)
 - [Agents send two slices at a time](decisions/batches-in-rounds.md)
+- [Blaming a clause in a surge](decisions/blame-in-a-surge.md)
+- [A walk follows both causes of a read](decisions/both-causes-of-a-read.md)
 - [Bounded work between two looks at a budget](decisions/bounded-work.md)
 - [Linking by slice or by node](decisions/by-slice-or-by-node.md)
 - [The engine against the cache](decisions/cache-misses.md)
@@ -49,6 +53,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What a message costs on real monitors](decisions/cost-of-a-message.md)
 - [What release 0.6.0's fixes cost the monitors](decisions/cost-of-crossings-and-tentative-steps.md)
 - [What each rule costs](decisions/cost-of-each-rule.md)
+- [What judging and checkpoints cost](decisions/cost-of-judging.md)
 - [What a sweep of random cases costs](decisions/cost-of-sweeps.md)
 - [What the fixes cost](decisions/cost-of-the-fixes.md)
 - [Coverage is stored, and "checked late" follows from it](decisions/coverage-is-the-fact.md)
@@ -68,6 +73,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A fiber is a chain of callbacks (effects)](decisions/fibers-are-chains-of-callbacks.md)
 - [What the file cache costs](decisions/file-cache.md)
 - [Finding an actor gone](decisions/finding-an-actor-gone.md)
+- [Costs that go by the clock](decisions/fixed-costs.md)
 - [A fleet's day in ten minutes](decisions/fleet-day.md)
 - [Correct flows need no search](decisions/flows-with-no-search.md)
 - [What the framework sends in answer](decisions/framework-answers.md)
@@ -92,10 +98,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Less compiling](decisions/less-compiling.md)
 - [Faults that were noted, and have no test](decisions/limits-with-no-test.md)
 - [Linking calls by a header](decisions/link-hosts.md)
+- [Linking real traffic](decisions/linking-real-traffic.md)
 - [One click from the pager](decisions/links-from-the-pager.md)
 - [Keeping other users out of a local cluster](decisions/local-users.md)
+- [Could the log's bytes be the archive?](decisions/log-as-archive.md)
 - [Doing periodic work less often](decisions/longer-periods.md)
 - [Losses by node](decisions/losses-by-node.md)
+- [Losses that stay in their service](decisions/losses-in-their-service.md)
 - [Losses that have no fix](decisions/losses-with-no-fix.md)
 - [Runs on many machines after the rebuild](decisions/many-machines.md)
 - [Any rules, and not only the twenty](decisions/many-rules.md)
@@ -125,7 +134,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Where the manual disagreed with itself](decisions/pages-that-disagreed.md)
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
 - [The ledger keeps the peers with no agent](decisions/peers-in-the-ledger.md)
+- [Pekko 2](decisions/pekko-2.md)
 - [A `persists` causes what its own callback does](decisions/persists-is-a-cause.md)
+- [Plain triggers, and the end of the agendas](decisions/plain-triggers.md)
+- [The brief's own runs, with the queue](decisions/proof-runs.md)
 - [Quick elections](decisions/quick-elections.md)
 - [The quick visit](decisions/quick-visit.md)
 - [Shadow rules, muted groups, and which reports page](decisions/quiet-reports.md)
@@ -135,6 +147,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Reads among a million reports](decisions/reads-among-a-million.md)
 - [Whether real agents' traffic gains as the simulator's does](decisions/real-agents-traffic.md)
 - [Real traffic at the reference load's size](decisions/real-load.md)
+- [The record of changes, and who may make them](decisions/record-of-changes.md)
 - [The recorder's clock](decisions/recorder-clock.md)
 - [The recorder: one ring for all threads](decisions/recorder-ring.md)
 - [The recorder's spool and its monitor](decisions/recorder-spool.md)
@@ -160,14 +173,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The short path takes persistence, timers and asks](decisions/short-path-for-persistence.md)
 - [The agent has a short path](decisions/short-path-in-the-agent.md)
 - [A slice names its silent nodes as one set](decisions/silences-as-a-set.md)
+- [Forecasting disks and cores](decisions/size.md)
+- [One owner for several slices in a row](decisions/slices-in-a-row.md)
+- [Slices that come together are taken together](decisions/slices-together.md)
 - [Slow hops and step windows](decisions/slow-hops.md)
 - [A send's own line](decisions/source-lines.md)
 - [Time that all monitors have lost](decisions/standstills.md)
 - [Monitors that are starved of processor time](decisions/starved-monitors.md)
 - [Where open matches live](decisions/state-in-memory.md)
 - [Recorded limits of gaps, counts and assumptions](decisions/statements-that-stand.md)
+- [Suggesting rules from traffic](decisions/suggesting-rules.md)
 - [Suspects beside a lost machine](decisions/suspects.md)
 - [How monitors cover for each other](decisions/takeover-and-repair.md)
+- [Takeovers in a burst](decisions/takeovers-in-a-burst.md)
 - [Taking over during the election](decisions/taking-over-during-the-election.md)
 - [Tapes: a load that the simulator cannot make](decisions/tapes.md)
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
@@ -175,16 +193,23 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Testing that an edit changes no alert](decisions/test-of-harmless-edits.md)
 - [Testing the agent's kinds of bug](decisions/tests-of-the-agents-kinds.md)
 - [Which test broke a rule](decisions/tests-under-the-gate.md)
+- [The packages of the recorder and the agent](decisions/the-agents-packages.md)
 - [What became of the agent's recorded limits](decisions/the-agents-recorded-limits.md)
+- [Where the agent's time goes](decisions/the-agents-time.md)
+- [The framework's own traffic runs past the hooks](decisions/the-frameworks-own-traffic.md)
+- [The generated core](decisions/the-generated-core.md)
 - [The gap for lateness follows from the partitions' progress](decisions/the-overdue-gap.md)
 - [The sender's cost for each record, and the application's start](decisions/the-sender-and-the-start.md)
+- [The tenfold burst, with a queue](decisions/the-tenfold-burst.md)
 - [Three checks that were loosened, and are restored](decisions/three-checks-restored.md)
-- [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
+- [The monitors' thresholds in 0.6.0](decisions/thresholds-of-0.6.0.md)
+- [The monitors' thresholds in 0.8.0](decisions/thresholds.md)
 - [Which of a request's strands `through` passes](decisions/through-and-own-requests.md)
 - [A batch's times are bounded from both sides](decisions/times-bounded-from-both-sides.md)
 - [Totals, less often](decisions/totals-less-often.md)
 - [From a report to its trace](decisions/trace-ids.md)
 - [The story of a key](decisions/trace.md)
+- [Trying a rule on recorded traffic](decisions/trying-a-rule.md)
 - [Typed losses](decisions/typed-losses.md)
 - [Actors whose id is unknown](decisions/unknown-ids.md)
 - [Verifying a large run in five minutes](decisions/verifying-in-five-minutes.md)
@@ -200,6 +225,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
 - [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
 - [What the surges measured](decisions/what-the-surges-measured.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [A group says which deploy brought it (page-50)](decisions/which-deploy-brought-it.md)
 - [Whole paths: ends below a wildcard, and in an earlier JVM](decisions/whole-paths.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
@@ -524,6 +550,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Correct flows through a JVM that was wrongly declared gone were reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
 - [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
 - [A late joiner puts an edited rule's whole past under a gap (gale-4)](bugs/gaps/gale-4-late-joiner-after-a-restart.md)
+- [A slice that was given up for a question left a gap with the wrong reason](bugs/gaps/given-up-slice-in-a-search.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
 - [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
@@ -553,6 +580,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [page-38: a story from the archive had losses that were none](bugs/gaps/page-38-archived-silence.md)
 - [Triggers stayed unchecked after a paused node had returned](bugs/gaps/paused-node-stays-unchecked.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
+- [For one entry of the ledger, a violation read as checked and held](bugs/gaps/reopened-match-for-one-entry.md)
 - [A match that late checking had opened was in no later gap (ordeal-2, second-loss's rest)](bugs/gaps/second-loss-rest.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [seed-166010000833: a race's suspect was replaced by one with guessed values](bugs/gaps/seed-166010000833-suspect-replaced.md)
@@ -868,6 +896,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Tests
 
+- [The simulation timed a backlog's drain before the backlog had come (K19-600630)](bugs/tests/K19-600630-drain-before-the-backlog.md)
 - [K20: `RollingIT` waited for ever](bugs/tests/K20-stall-in-a-test.md)
 - [K23: tests were left out of CI](bugs/tests/K23-tests-left-out.md)
 - [The audit's `flood` could give no verdict](bugs/tests/audit-flood-never-ended.md)
@@ -875,13 +904,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Checks of 0.8.0 that allow more than their reason needs (open)](bugs/tests/checks-that-allow-more-than-their-reason.md)
 - [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
 - [CI did not run Error Prone on most modules](bugs/tests/ci-skipped-error-prone.md)
+- ["Each rule has a report" also read the periods](bugs/tests/each-rule-reported-read-the-periods.md)
 - [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
+- [The lab did not log what a hand-over does](bugs/tests/lab-did-not-log-a-hand-over.md)
 - [machine-holds-up-the-start: one sick machine kept a thousand waiting](bugs/tests/machine-holds-up-the-start.md)
 - [`verify` let one early gap excuse every later delay](bugs/tests/open-gap-excuses-all-delays.md)
 - [A renewal's test resumed TLS sessions](bugs/tests/renewal-resumed-a-session.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
 - [Every tape began with five seconds of gaps](bugs/tests/tapes-began-with-unknown-classes.md)
+- [The checks of an upgrade from 0.7.0](bugs/tests/upgrade-checks-from-0.7.0.md)
 - [The verifier was widened twice with no test of its own](bugs/tests/verifier-widened-with-no-test.md)
 
 ### Upgrades
@@ -1254,7 +1286,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `K16` | [K16-stepped-clocks](bugs/clocks/K16-stepped-clocks.md) |
 | `K17` | [K17-hung-disk](bugs/ledger/K17-hung-disk.md), [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md) |
 | `K18` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
-| `K19` | [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md), [K19-open-gap-narrowed-too-rarely](bugs/overload/K19-open-gap-narrowed-too-rarely.md) |
+| `K19` | [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md), [K19-open-gap-narrowed-too-rarely](bugs/overload/K19-open-gap-narrowed-too-rarely.md), [K19-600630-drain-before-the-backlog](bugs/tests/K19-600630-drain-before-the-backlog.md) |
 | `K20` | [K20-up-and-down](bugs/membership/K20-up-and-down.md), [K20-stall-in-a-test](bugs/tests/K20-stall-in-a-test.md) |
 | `K21` | [K21-port-taken-at-once](bugs/security/K21-port-taken-at-once.md) |
 | `K23` | [K23-tests-left-out](bugs/tests/K23-tests-left-out.md) |
@@ -1498,6 +1530,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-leads-to-no-deploy` | [links-from-the-pager](decisions/links-from-the-pager.md), [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
 | `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
 | `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md) |
+| `pekko-2` | [pekko-2](decisions/pekko-2.md) |
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
@@ -1635,7 +1668,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `skew-8` | [skew-8-story-hides-misdated-events](bugs/clocks/skew-8-story-hides-misdated-events.md) |
 | `skew-9` | [skew-9-suspended-monitors](bugs/clocks/skew-9-suspended-monitors.md) |
 | `slack-1` | [one-controller](decisions/one-controller.md) |
-| `slow-after-takeover` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md) |
+| `slow-after-takeover` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [shares-by-speed](decisions/shares-by-speed.md) |
 | `slow-flood` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-held` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
