@@ -48,6 +48,7 @@ Seeds 40 and 52 of the simulation showed it, once an extra waking had changed th
 | In the simulation, two at half speed drifted from 6 parts to 9, and once to 12 | A raise aimed at the others' load with no margin, and a lull was enough | It aims 10 points below them |
 | After two deaths, a saturated survivor went to 33% and then 0 | The other two only waited for it, and so passed for idle | They are idle only if they were also nearly so when checking was last in time |
 | After a restart of all five, two came 2 s after the rest and joined with a third of a share. Partitions then moved six times | A joiner was taken for colder than the rest | It joins in full if it has seen all the others start |
+| Beside idle monitors, a very slow one kept two twelfths, and a replay waited 3 s more for its old slices. Seed 9 of the simulation had a gap at one commit, probably for that | The share was just what it could carry | Under a third, it takes none |
 | Two that slowed down 15 s after a start kept their shares for 15 s more (slow-after-takeover) | The 30 s after a regrouping were fixed | They end after 7.5 s of real work in time |
 
 Over nine simulated runs with two at half speed, the greatest lag was 4.0 to 6.2 s without the margin, and 3.7 to 5.7 s with it. The other changes have tests, and no measurement of their own.

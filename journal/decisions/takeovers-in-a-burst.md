@@ -29,6 +29,9 @@ A question about what follows a record goes to every later slice, and needs its 
 
 `LinkedOnceTest` has a search over 100 slices after a restart, which links under 10. An actor's steps have no keys in the archive, so a question about them still links all its slices.
 
+**Under load it saves less than I expected.** At 15 violations a second, 130 to 170 of the dead monitors' 200 slices were linked again all the same. Nearly all were rightly named by the archive, for what an old event had caused: each report's chain needs one or two old slices.
+It spreads that work out, where one search used to need all at once. To save it, a spare copy would need the directory by which only single pieces are indexed.
+
 ## Measured
 
 The changes were not measured apart. Five monitors of 5 cores on a quiet machine took a burst of 6 million messages a second, and two were killed in it. In one run, not verified, there was no gap, and no report took over 4.5 s.

@@ -1,7 +1,7 @@
 # What the surges measured
 
 The scripts of `bench/surge`, four side by side on a quiet machine of 32 cores, at about 5ca7e9b88. That has the queue, [quick elections](quick-elections.md), and the [shares](shares-by-speed.md) before their last change.
-**All targets were missed.** Apart from [the restart](warm-starts.md), every violation got its report, and no answer was false, missed or late.
+**All targets were missed.** [A second look](#the-second-look) follows below. Apart from [the restart](warm-starts.md), every violation got its report, and no answer was false, missed or late.
 
 ## Capacity
 
@@ -49,19 +49,6 @@ On a crowded machine, one run each.
 | Two of five killed at 300,000, with whole cores | No gap, and no report after 4.9 s |
 | `lab/finds/overload/full-log.py` | A burst outlasted logs of 32 MB. They kept their size, skipped time had its gaps, checking caught up, and no answer was false, missed or late. 291 of 332 violations had reports |
 
-## Still failing
-
-| Check | State |
-|---|---|
-| The simulation's `BACKLOG`, seeds 600630, 9100360, 9100400 and 170200000120 | They miss the drain's deadline, at the same moments with shares, the partitions' order and the linkers' turns switched off. The cause is not known |
-| The audit's `all-killed` and `awkward` | [They fail](../../docs/audit.md#what-fails), in one run each on a crowded machine. The other six that failed on 0.7.0 were not run |
-
-## What to do next
-
-1. Find out why `capacity` ends early on this commit. Bisect with a lower `TOP`.
-2. Half of a throttled monitor's time is neither linking nor judging: sockets, the ledger, disks and compilers. That part does not shrink when two die.
-3. After a takeover, searches make the dead monitors' indexes again, for as far back as the rules reach.
-
 ## The tenfold burst
 
 One run of `bench/burst 10` at ef007184d, on a quiet machine of 32 cores. That has the queue and coverage, but neither shares nor the flows with no search.
@@ -87,4 +74,60 @@ Four earlier runs, two of them with `KILL=2`, were cut off at 420 s by a limit t
 It is slower in each pair, by 2, 13 and 6%. The runs are short, and the two scripts choose their last seconds a little differently.
 Sockets, the compilers and the threads under "other" took more, while linking and judging took about as much. That is too little to explain why `capacity` ends early.
 
+## The second look
+
+All below is from single runs, four side by side on a machine of 32 cores whose host withheld a little. Only `late-nodes` was verified. The others count the delays of the stored reports, so a violation with no report would not show.
+
+### Why `capacity` gave no figure
+
+I looked for a regression, and 0.7.0 gave no figure either, twice, even with the tape at 790,000 a second as the throttle began. The script stopped once `checkedThrough` was 5 s old, and that holds up to 2.5 s of searches and rounds on top of the lag.
+At 35 s the monitors are not warm either: touching the heap took 30 to 60% of each core for 20 s, and the optimiser still wanted a quarter.
+
+It now stops at 6 s of judging's lag, which can only give a higher figure. With `TOP=2200000` that was **990,000 for 0.7.0, and 850,000** for 6204f61a6 with the patches below. One monitor of the latter had lowered its share while cold.
+Why 0.7.0 gave 1.4 million on the earlier day is not known. The loads below are shares of 990,000, so they are 29% lighter than those above, and the two tables do not compare.
+
+| Script | In time | Target | Build |
+|---|---|---|---|
+| `late-nodes` | **100%, and nothing under a gap** | 99% | With both patches |
+| `two-killed`, steady | 26% | 99% | Without them |
+| The same | 59% | | With both |
+| `two-killed` | 17% | 99% | With both |
+| `half-speed` | 43% | 99% | With both |
+| `goodput` | 44 and 46%; the last report 25 and 27 s after the burst | 50%; 40 s | With the first, and with both |
+| `restart`, sized by 1.4 million | Late until the run's end, 59 s on | 10 s | With both |
+
+### What stands in the way
+
+Percent of the three survivors' samples in the 18 s after two deaths, at 700,000 messages a second, before this look's changes:
+
+| Work | Percent |
+|---|---|
+| Judging, linking and answering | 30 |
+| The compilers: the quick one 8, and the optimiser 7 | 17 |
+| Sockets and heartbeats | 16 |
+| The ledger, with its calls to the dead | 15 |
+| Disks | 6 |
+| The rest | 16 |
+
+About 13 points, across those rows, are switches of threads. Half of that is the throttle's, which wakes a hundred threads 25 times a second. Apart from the compilers, no method outside the engine has over 4%.
+So the engine gets what is left, and three monitors judge far less than three fifths of what five do. On whole cores [the same takeover costs 3 s](takeovers-in-a-burst.md#measured).
+
+A takeover adds a visit of every restored row, about 1.4 core-seconds, and [old slices' indexes](takeovers-in-a-burst.md#indexes-after-a-takeover).
+
+| Tried | Result | Kept |
+|---|---|---|
+| No scaled compile thresholds, three times the quick compiler's, and checking at its usual priority | The median delay after the kill fell from 18 to 11 s. Beside the two patches it changed nothing: 54% against 59%. In health a young monitor took about a tenth more | Only the priority |
+| Long rounds and no wakings while checking is late | No change, on noisy cores | No |
+| The optimiser at nice 4, or 0, in `restart` | Late until the end, as before | No |
+| The first row, with nice 4, in `restart` | Ready after 16.5 s in place of 19.7, caught up after about 50 s, and a cold start all in time. Matching the thresholds' patterns alone is 6% of a start | No, for its cost in health. It is the best lead |
+
+The cold start of `restart` had 45% in time, and had not caught up after 45 s. An earlier run on another host, with checking still lowered when far behind, caught up in 35 s. So the usual priority may cost a cold monitor its optimiser's time. The two were not run side by side.
+
 ## Who goes first
+
+Both patches are in `experiments/who-goes-first`.
+
+| Patch | Gain | Why it is not in the product |
+|---|---|---|
+| The present before the replay, once the present is 3.5 s behind, for up to 25 s | With the other, 26% to 59% in `two-killed`, steady. The latest report came after 31 s in place of 25 | It shows [a fault of the overdue gap](../bugs/gaps/overdue-gap-takes-in-healthy-time.md), which must be mended first |
+| A short turn for the answers between two long ones | 44 to 46% in `goodput`. The median delay in the burst's first 10 s fell by 0.5 to 0.8 s, and the backlog drained 2 s later | That is within the noise |
