@@ -196,7 +196,11 @@ final class Pass {
 
   /** Whether it is so untroubled that it may take several slices at once. */
   boolean mayTakeSeveral() {
-    return waiting.size() <= FEW_WAITING && sweepOwedFrom == Long.MAX_VALUE && !outOfRoom;
+    return waiting.size() <= FEW_WAITING
+        && sweepOwedFrom == Long.MAX_VALUE
+        && !outOfRoom
+        // Room is made only after a step, so a longer one would lose more rows.
+        && rows.arena().memory().canSpare(Long.MAX_VALUE);
   }
 
   boolean isClosed() {
