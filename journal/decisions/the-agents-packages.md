@@ -3,7 +3,7 @@
 **The recorder's packages lie in layers,** and `ArchitectureTest` refuses a circle: `base`, then `ring` and `fields`, then the recorder itself, which runs in the application.
 Above it are the parts of the agent's process (`shipper.clock`, `spool`, `link`, `encode` and `recovery`), then `shipper`, and `launch`.
 
-**The agent's packages still lie in circles.** By `jdeps`, 98 classes form one strongly connected component: most of `trace.core`, `trace.actors` and `trace.tasks`, with 8 of `streams`, 2 each of `http`, `kafka` and `weave`.
+**The agent's packages still lie in circles.** By `jdeps`, 98 classes form one strongly connected component: most of `trace.core`, `trace.actors` and `trace.tasks`, with about a dozen of `streams`, `http` and `kafka`.
 No move of files can part those. A `Frame` holds the actor, the task and the set-up that are running, and each of those opens frames. Waits and hand-overs ask whether they are in a stream.
 
 | Option | Why not |

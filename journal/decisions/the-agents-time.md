@@ -30,3 +30,32 @@ Changes are in percent, with 95% intervals. Processor time includes the agent's 
 - **A third fewer cache lines gained no time in `sharded`.** The framework touches about 10,000 lines for a message, so the agent's share fell from 4.4% to 3%. The runs cannot tell a gain of one point from none.
 - **`accounts` gained 2 points,** from the journal's route and the sender.
 - **Young JVMs compile more than before.** One run of `bench/mirror traps` on crowded cores found no large method of the framework's that the agent makes them compile again: from 40 to 80 s it had 16 traps, and 14 before, all in its own methods.
+
+## The release
+
+At 801f4bdb, with 3 cores a node. [The manual](../../docs/agent-cost.md#the-applications-latency) has p50, p99 and the commands. "Stolen" is the share of the cores' time that the host kept them waiting; a run should have under 0.5%.
+
+| Case | Processor time | The agent's process, percent of a core | Stolen |
+|---|---|---|---|
+| `local`, aged, 5% busy | +11.5 (10.2 to 12.8) | 1.22 | 0.45% |
+| `accounts`, aged | +7.0 (6.4 to 7.6) | 1.62 | 1.0% |
+| `sharded`, young | +4.6 (3.5 to 5.7) | 1.01 | 0.4% |
+| `sharded`, young, in a burst | +3.8 (3.2 to 4.5) | 4.93 | 0.4% |
+| `sharded`, aged: **discarded** | +4.6 (3.9 to 5.3) | 1.22 | 11% |
+
+The discarded run had p99 +3.2 (-1.0 to 7.5) and p50 +5.3, on a plain p99 of 9.9 ms. `local` is no better than 0.6.0's +4.3 (2.4 to 6.2), and may be worse; the two were not run side by side.
+
+| Side by side on separate cores, one run each | Before (debb4629) | The release | Target |
+|---|---|---|---|
+| The agent's process in a burst of `local`, percent of a core | 5.32 | 4.43 | |
+| The start, median of 7 | +1.03 s (0.92 to 1.77) | +1.14 s (0.95 to 1.31) | +0.4 s |
+
+One trace each of `bench/mirror footprint` gave 310 lines a message for `sharded`, 711 for `accounts` and 481 for `bookings`. Inlined hooks add at most 50, 97 and 122.
+
+## What stands in the way
+
+- **The floor.** The process, the fields and the probe cost 1.8 points of processor time in `sharded` with no hook at all. An earlier agent with only stamps and raw records cost 2.3, and 2.4 of p50. That leaves under one point for all the rest, which costs about 3.
+- **Interpreting the plan was not the cost.** Generating it away gained nothing. What is left seems to be spread over some 300 lines in many hooks.
+- **In a burst** each point of processor time adds about 5 to p50, and the agent's process is about half of the points.
+- **Records.** `accounts` has 3.5 a message and Ditto had 7.0. Fewer need [new formats](records-only-where-order-branches.md), which were not built. Ditto was not measured again.
+- **Precision.** Six young copies give p99 to about 20 points either way, so 3% cannot be shown with fewer than some hundreds.
