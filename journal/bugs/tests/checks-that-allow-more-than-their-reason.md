@@ -36,3 +36,21 @@ It too was by someone who made none of them, and ran nothing.
 
 Nobody but their authors has read `OutlineAudit`, `bench/surge/goodput`'s new limit and `lab/rolling`.
 The simulation's `BACKLOG` failed for seed 1 at 81a0c9de8, by 0.1 s, and passes on later commits. No change was aimed at it, so that may be only other dice. It is of the kind of K19-600630.
+
+## A third reading, of the changes from debb4629 to ff3caace
+
+This one too was by someone who made none of them, and ran nothing. All rows are open.
+
+| Where | What would now pass | The mend |
+|---|---|---|
+| `OwnShareTest` | A share that takes 13 s to return, where it had 10, and one that never returns while its monitor is late | A case that is late |
+| The simulation's `BACKLOG` | Its drain is timed from the agents' return, up to 3 s later, and each second of that adds about 16. The reason is sound | A limit of 2 s |
+| `RecorderTest` | Allocation that comes and goes, since the best of three rounds counts | |
+| The mutants | 27 went with the agendas, and 23 came. The plain path's guards for budgets and notes have none, nor has `Coverage`'s check of associations | |
+| The property test's seeds for scopes | One key that begins out of scope excuses every gap for an unknown history in its case, and every verdict that such a rule owes | Narrow both to that key |
+| `OrderIT`, `NotesIT` | Wrong records from the JVM's shutdown hook, which is off on all frameworks | Switch it off only on Pekko 2 |
+| The dispatch application's log | An invented signal before a stop that the entity did not make itself | |
+
+One case of `LateNodesTest` holds its nodes for 8.2 s and not 8.05. That was changed after a failure, but only its guard against an empty test had failed, and the reader found it as strict.
+`bench/surge/capacity` now stops at 6 s of judging's lag, so its figures do not compare with earlier ones.
+`OutlineAudit` has no error that the reader saw. It does not check a mark on an extra row, a hidden `parting`, which fold holds an event, or the text of `why`.
