@@ -538,6 +538,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [chaos-5: late checking wiped the counts of clauses that had ended](bugs/gaps/chaos-5-late-check-drops-counts.md)
 - [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
 - [chore-6: the witness's wait ran on through an outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md)
+- [One violation had neither a report nor a gap, under three lost machines (open)](bugs/gaps/churn-missed-one.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
 - [A node's second peer with no agent can run on under no gap (core-4c-second)](bugs/gaps/core-4c-second-peer.md)
@@ -577,6 +578,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A short silence was never checked, since its copy expired with a long one's (ordeal-3)](bugs/gaps/ordeal-3-copy-expires-with-another.md)
 - [A short silence expires with a long one, and is never checked late (ordeal-3)](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md)
 - [A suspect is cleared while its match is open (ordeal-4)](bugs/gaps/ordeal-4-open-match-is-cleared.md)
+- [The overdue gap can take in time that had read as healthy (open)](bugs/gaps/overdue-gap-takes-in-healthy-time.md)
 - [page-38: a story from the archive had losses that were none](bugs/gaps/page-38-archived-silence.md)
 - [Triggers stayed unchecked after a paused node had returned](bugs/gaps/paused-node-stays-unchecked.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
@@ -1184,11 +1186,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
-| `fleet-churn` | [fleet-reopened-match-under-a-checked-gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
+| `fleet-churn` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [fleet-reopened-match-under-a-checked-gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md), [killed-containers](decisions/killed-containers.md) |
+| `fleet-dead-node` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
-| `fleet-long-window` | [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
+| `fleet-long-window` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `fleet-successor` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
