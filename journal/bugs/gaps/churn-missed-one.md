@@ -4,7 +4,7 @@
 
 **How it showed.** `verify` counted 1 of 583 violations as missed. The script keeps no details, so it is not known whether it had no gap, or one that said it was checked late.
 
-**Tried.** Two more runs were starved so hard that all lay under gaps, and missed nothing. Further ones did not finish. It may be [the miss that was seen before](fleet-reopened-match-under-a-checked-gap.md), whose cause was never confirmed.
+**Tried.** Two more runs were starved so hard that all lay under gaps, and missed nothing. Further ones did not finish. Two on three cores at 8824003f, which has neither patch, missed nothing and left 20 and 23% of the violations without a report. It may be [the miss that was seen before](fleet-reopened-match-under-a-checked-gap.md), whose cause was never confirmed.
 The archive's [ruling out of slices](../../decisions/takeovers-in-a-burst.md#indexes-after-a-takeover) was new in that build. Reading it again showed no fault.
 
 **Next.** Run the script with its folder kept, on cores that are short but let the simulator hold its rate.
