@@ -87,7 +87,9 @@ Reports' searches and chains, which these changes do not touch, took about the s
 In the third run the host was the busiest: linking took 422 ns, against 379 in the second. Each profile's length is known only to about 5%.
 Taking slices together gained little there. Appending cells took 28 ns in place of 14, since four slices' cells had left the cache by the time of their visit. Lining them up was the answer, and has been measured only in the engine.
 
-**Whole monitors were not measured on a quiet machine after these changes,** and nor were a hundred rules. In the engine alone, the gains above add up to about a fifth under the reference rules and 30% under a hundred.
+On [a quiet machine](where-the-time-goes.md#release-080), with all of the release's changes, **the judging threads took 437, 389 and 445 ns, against 530, 497 and 530 in 0.7.0.**
+
+**A hundred rules were not measured in whole monitors.** In the engine alone, the gains above add up to about a fifth under the reference rules and 30% under a hundred.
 So we expect a hundred rules still to cost about twice what twenty do, where 1.5 times is wanted. They bring 4.3 times the visits and 3 times the triggers.
 
 ## A takeover

@@ -33,6 +33,7 @@ A slice joins a step only if nothing that it says could put in doubt what the sl
 | Have the same rules, and a clock error at most 10 ms larger | A close call could become a gap |
 | Leave the partition's cells under 512 kB, and under a 512th of the heap for slices | A hot key's row could overflow, and each cell may begin a search |
 | Come while the monitor is under a second behind, with no flood, debt or sweep, and few keys waiting | Overload is paced by the slice, and a slow monitor's turn would be four times as long |
+| Come while there is room for state | Room is made only after a step, so a longer one loses more rows. `LateWithLittleRoomTest` showed that |
 
 A first receive is given to its send's cell where that lies, among the new cells or in its row.
 

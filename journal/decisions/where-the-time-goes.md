@@ -104,3 +104,37 @@ These stages took 1,050 ns a message, and now take 760. A million messages a cor
 | Agents | 45 | 95 | 1,000 pings and writes a second, and the monitors' own ten ticks |
 | The archive | 20 | 93 | [Leaving out its pieces or its merges](log-as-archive.md) would save at most 40% and 25% |
 | The log, checkpoints and the collector | 55 | 67 | |
+
+## Release 0.8.0
+
+b2315e4f (0.7.0) and 8824003f took turns on a quiet machine of 32 cores, with [three new seeds](../../docs/performance.md#on-one-machine). **The median gained 8%, to 568,000 messages a core-second, where a million is wanted.**
+Each pair gained 7 to 15%, but the ranges just overlap. The tables are from the last and slowest run of 8824003f, which alone had `PHASES=1`: 204 slices, all 4,067 violations in time, and no gap.
+
+| Phase ends, in ms | Half | 90% | Last | Last, in the worst 1% |
+|---|---|---|---|---|
+| The pieces have arrived | 211 | 220 | 223 | 390 |
+| They are stored thrice | 232 | 238 | 247 | 408 |
+| The ledger has passed the slice | 233 | 239 | 239 | 398 |
+| It is sealed; linked; its cells are sent | | | 253; 312; 391 | 410; 463; 552 |
+| Every partition has taken it | 556 | 558 | 558 | 733 |
+| It is judged | 913 | 1,093 | 1,273 | 1,553 |
+| Its coverage is stored and read | 1,475 | 1,480 | 1,480 | 1,981 |
+
+The typical report was acknowledged after 1,076 ms, and the slowest 1% after 1,611. No monitor was the last in over 31% of the slices.
+Each used 0.39 cores for computing, 0.11 for sending and 0.04 for the disk. It waited 0.01 for the disk and 0.20 for a core.
+
+| Threads | Limit, ns a message | Measured | Wakings a second |
+|---|---|---|---|
+| Judging | 65 | 445 | 256 |
+| Linking and answers | 90 | 454 | 343 |
+| Between monitors | 95 | 237 | 982 |
+| Agents | 45 | 114 | 596 |
+| The archive | 20 | 99 | 125 |
+| The log, and storing checkpoints | 55 | 47 | 151 |
+| The ledger, the API and the lookout | 0 | 187 | 918 |
+| The compilers, in the second minute | 0 | 186 | 641 |
+| The collector | 0 | 16 | 47 |
+| **All** | **370** | **1,786**, of which 177 in the kernel | |
+
+So a slice took 268 ms of processor time, or 4.8 times the limit. The run [after the fixed costs](#after-the-fixed-costs) took 241, on another machine. The two builds never took turns, so we cannot say whether later changes cost something.
+Monitors sent each other 74 bytes for a message, and wrote 109.
