@@ -32,6 +32,7 @@ from harness.up import UpCluster, causeline
 HERE = pathlib.Path(__file__).resolve().parent
 LONGEST_WINDOW = 3
 PROMISED_SECONDS = 10
+QUICK_JAVA = "java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"
 
 
 def build(source: pathlib.Path, work: pathlib.Path) -> list[str]:
@@ -52,7 +53,12 @@ def build(source: pathlib.Path, work: pathlib.Path) -> list[str]:
     if source.suffix == ".java":
         compiler, main_class = ["javac", *libraries, "-encoding", "UTF-8"], "app.Main"
     else:
-        compiler, main_class = ["java", *libraries, "scala.tools.nsc.Main", "-usejavacp"], "Main"
+        compiler, main_class = [
+            *QUICK_JAVA,
+            *libraries,
+            "scala.tools.nsc.Main",
+            "-usejavacp",
+        ], "Main"
     execute(*compiler, "-nowarn", "-d", work / "classes", source.with_stem("Support"), source)
     return ["-cp", f"{work}/classes:{work}/lib/*", main_class]
 

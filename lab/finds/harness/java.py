@@ -29,7 +29,7 @@ def demo_libraries(home: Path) -> str:
 
 def javac(libraries: str, classes: Path, *arguments: object) -> str:
     """Compiles into `classes`, and returns the class path that runs the result."""
-    execute("javac", "-cp", libraries, "-d", classes, *arguments)
+    execute("javac", "-J-XX:TieredStopAtLevel=1", "-cp", libraries, "-d", classes, *arguments)
     return f"{classes}:{libraries}"
 
 
