@@ -18,4 +18,10 @@
     <dependency><groupId>io.netty</groupId><artifactId>netty-pkitesting</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId><version>4.3.0</version><scope>test</scope></dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- lab/simulation uses the tests' disk and the ledger's store. -->
+      <plugin><artifactId>maven-jar-plugin</artifactId><executions><execution><goals><goal>test-jar</goal></goals></execution></executions></plugin>
+    </plugins>
+  </build>
 </project>

@@ -20,13 +20,13 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   private boolean full;
 
   /** As a disk with room for a few batches, and none for a checkpoint. */
-  boolean refusesChains;
+  public boolean refusesChains;
 
   /** The log then keeps no silence beyond its age. */
-  boolean isShort = true;
+  public boolean isShort = true;
 
   private byte[] warnings = new byte[0];
-  final MemoryFiles archive = new MemoryFiles();
+  public final MemoryFiles archive = new MemoryFiles();
 
   @Override
   public byte[] load() {
@@ -45,7 +45,7 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   /**
    * Cuts the last segments short, and each chain as far as it is not synced, as a power loss may.
    */
-  void losePower(Dice dice) {
+  public void losePower(Dice dice) {
     chains.replaceAll(
         (partition, bytes) -> {
           int synced = syncedLengths.getOrDefault(partition, 0);
@@ -59,7 +59,7 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   }
 
   /** Returns a power loss that takes the whole log, and the checkpoints from now on. */
-  Runnable stopSyncing() {
+  public Runnable stopSyncing() {
     Map<Integer, byte[]> synced = Map.copyOf(chains);
     return () -> {
       segments.clear();

@@ -1,6 +1,6 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.MILLI;
 
 import io.causeline.monitor.intake.AgentLink;
 import io.causeline.recorder.Recorder;

@@ -1,10 +1,11 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.sim.SimDisk;
 import io.causeline.report.Gap;
 import java.util.List;
 import java.util.Objects;

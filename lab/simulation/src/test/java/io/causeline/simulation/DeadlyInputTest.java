@@ -1,13 +1,14 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.host.WorkGuard.Kind;
 import io.causeline.monitor.runaway.Gauges;
 import io.causeline.monitor.runaway.Lookout;
+import io.causeline.monitor.sim.SimDisk;
 import io.causeline.report.Gap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;

@@ -1,6 +1,6 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.SECOND;
 
 import io.causeline.report.Gap;
 import io.causeline.report.Times;

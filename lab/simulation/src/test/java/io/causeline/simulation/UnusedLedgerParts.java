@@ -1,4 +1,4 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;

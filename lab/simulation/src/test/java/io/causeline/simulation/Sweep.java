@@ -1,6 +1,6 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import io.causeline.monitor.sim.Simulation.Scenario;
+import io.causeline.simulation.Simulation.Scenario;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

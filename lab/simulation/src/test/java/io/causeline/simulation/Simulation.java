@@ -1,8 +1,8 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
-import static io.causeline.monitor.sim.Timeline.START;
+import static io.causeline.simulation.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Timing;

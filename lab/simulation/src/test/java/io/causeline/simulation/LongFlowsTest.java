@@ -1,9 +1,10 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.monitor.sim.Dice;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.wire.Keys;

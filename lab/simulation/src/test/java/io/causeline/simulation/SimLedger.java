@@ -1,7 +1,7 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.SECOND;
 
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RefusedException;

@@ -1,4 +1,4 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
@@ -15,6 +15,7 @@ import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.runaway.Lookout;
 import io.causeline.monitor.runaway.WarningStore;
+import io.causeline.monitor.sim.SimDisk;
 import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.wire.Slices;

@@ -1,8 +1,9 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.MILLI;
 
 import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.sim.Dice;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

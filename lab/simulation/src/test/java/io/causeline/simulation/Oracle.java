@@ -1,15 +1,15 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.SECOND;
 
 import io.causeline.monitor.ShownOverdue;
-import io.causeline.monitor.sim.Workload.Shipment;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
+import io.causeline.simulation.Workload.Shipment;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;

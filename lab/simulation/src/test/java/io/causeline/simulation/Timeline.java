@@ -1,5 +1,6 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
+import io.causeline.monitor.sim.Dice;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 

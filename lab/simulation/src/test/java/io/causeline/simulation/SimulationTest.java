@@ -1,8 +1,8 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.monitor.sim.Simulation.Scenario;
+import io.causeline.simulation.Simulation.Scenario;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;

@@ -1,8 +1,10 @@
-package io.causeline.monitor.sim;
+package io.causeline.simulation;
 
-import static io.causeline.monitor.sim.Timeline.MILLI;
-import static io.causeline.monitor.sim.Timeline.SECOND;
+import static io.causeline.simulation.Timeline.MILLI;
+import static io.causeline.simulation.Timeline.SECOND;
 
+import io.causeline.monitor.sim.Dice;
+import io.causeline.monitor.sim.SimDisk;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.List;
