@@ -39,7 +39,7 @@ The simulation's `BACKLOG` failed for seed 1 at 81a0c9de8, by 0.1 s, and passes 
 
 ## A third reading, of the changes from debb4629 to ff3caace
 
-This one too was by someone who made none of them, and ran nothing. All rows are open.
+This one too was by someone who made none of them, and ran nothing.
 
 | Where | What would now pass | The mend |
 |---|---|---|
@@ -47,7 +47,7 @@ This one too was by someone who made none of them, and ran nothing. All rows are
 | The simulation's `BACKLOG` | Its drain is timed from the agents' return, up to 3 s later, and each second of that adds about 16. The reason is sound | A limit of 2 s |
 | `RecorderTest` | Allocation that comes and goes, since the best of three rounds counts | |
 | The mutants | 27 went with the agendas, and 23 came. The plain path's guards for budgets and notes have none, nor has `Coverage`'s check of associations | |
-| The property test's seeds for scopes | One key that begins out of scope excuses every gap for an unknown history in its case, and every verdict that such a rule owes | Narrow both to that key |
+| The property test's seeds for scopes | One key that begins out of scope excuses every gap for an unknown history in its case, and every verdict that such a rule owes | Done: both are narrowed to the keys that begin there. The first 600 seeds for scopes still pass |
 | `OrderIT`, `NotesIT` | Wrong records from the JVM's shutdown hook, which is off on all frameworks | Switch it off only on Pekko 2 |
 | The dispatch application's log | An invented signal before a stop that the entity did not make itself | |
 

@@ -187,9 +187,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
             .toList();
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(own).ifPresent(faults::add);
     LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts).ifPresent(faults::add);
-    boolean historyIsHidden = twists.contains(Twist.SCOPES) && agents.services.hideBeginning(truth);
+    var hiddenKeys = agents.services.hiddenKeys(truth);
     claims.gaps().stream()
-        .filter(gap -> !(historyIsHidden && gap.cause() == Cause.OUTSIDE_HISTORY))
+        .filter(gap -> !hiddenKeys.explain(gap))
         .filter(
             gap ->
                 isNeedless(gap, ruleSet)

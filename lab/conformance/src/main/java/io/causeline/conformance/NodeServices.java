@@ -4,6 +4,7 @@ import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.Truth;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,17 +41,31 @@ final class NodeServices {
     return OTHER.equals(byName.get(node));
   }
 
-  /** Whether a key's history begins where the rules do not look, which makes it untrue for them. */
-  boolean hideBeginning(Truth truth) {
-    boolean[] found = {false};
+  /** The keys whose history begins where the rules do not look, which makes it untrue for them. */
+  HiddenKeys hiddenKeys(Truth truth) {
+    List<Object> keys = new ArrayList<>();
     truth.forEachInCausalOrder(
-        event ->
-            found[0] |=
-                event.message() != null
-                    && event.message().simpleName().equals("Open")
-                    && event.kind() != EventKind.RECEIVE
-                    && isOutOfScope(event.node().name()));
-    return found[0];
+        event -> {
+          if (event.message() != null
+              && event.message().simpleName().equals("Open")
+              && event.kind() != EventKind.RECEIVE
+              && isOutOfScope(event.node().name())) {
+            keys.add(event.values().get(0));
+          }
+        });
+    return new HiddenKeys(keys);
+  }
+
+  record HiddenKeys(List<Object> keys) {
+    boolean include(Map<String, ?> bindings) {
+      return keys.stream().anyMatch(key -> Disguise.areShownAs(Map.of("x", key), bindings));
+    }
+
+    boolean explain(Gap gap) {
+      return gap.cause() == Cause.OUTSIDE_HISTORY
+          && gap.keys() != null
+          && gap.keys().stream().allMatch(this::include);
+    }
   }
 
   /** No node that the gap names can have had a trigger. */

@@ -44,7 +44,7 @@ final class Owed {
   private final @Nullable Edits edits;
   private final String lostNode;
   private final boolean lostNodeIsOutOfScope;
-  private final boolean historyIsHidden;
+  private final NodeServices.HiddenKeys hiddenKeys;
   private final long lostFrom;
   private final long end;
   private final List<Report> suspects;
@@ -62,7 +62,7 @@ final class Owed {
     end = agents.end;
     lostNode = "n" + agents.faulty;
     lostNodeIsOutOfScope = agents.services.isOutOfScope(lostNode);
-    historyIsHidden = twists.contains(Twist.SCOPES) && agents.services.hideBeginning(truth);
+    hiddenKeys = agents.services.hiddenKeys(truth);
     lostFrom =
         agents.arrivals.stream()
             .filter(arrival -> arrival.node() == agents.faulty)
@@ -96,7 +96,7 @@ final class Owed {
         verdict instanceof Violated found ? rule.clauses().get(found.clause() - 1) : null;
     boolean unreported = verdict instanceof Violated found && !found.reported();
     boolean notInTime = verdict instanceof Violated found && !found.inTime();
-    if (historyIsHidden && rule.history() != null) {
+    if (rule.history() != null && hiddenKeys.include(verdict.bindings())) {
       return null;
     } else if (!harmful.isEmpty() && Twist.DELAYS.containsAll(harmful)) {
       return unreported ? "not checked late" : null;
