@@ -72,7 +72,9 @@ public final class Answers {
     TracedActor traced = frame.traced;
     if (traced != null && traced.controller != null) {
       traced.controller.send(frame, message, out);
-    } else if (traced == null && endsRelaying(frame, message)) {
+    } else if (traced == null
+        ? endsRelaying(frame, message)
+        : completesInStore(frame, traced, message)) {
       out.causelineCarry(frame.record, frame.tick, message);
     } else if (traced == null || !answers(frame, traced, message)) {
       sendWithNoPast(frame, message, out);
@@ -108,9 +110,17 @@ public final class Answers {
         && (message == BuiltIn.COMPLETION || MessageClasses.isFailedStatus(message));
   }
 
+  private static boolean completesInStore(Frame frame, TracedActor traced, Object message) {
+    return traced.isStore && message == BuiltIn.COMPLETION && frame.relays != Frame.Relays.NOTHING;
+  }
+
   private static boolean answers(Frame frame, TracedActor traced, Object message) {
-    if (traced.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
+    if (frame.relays == Frame.Relays.NOTHING) {
       return false;
+    } else if (traced.frameworkRole == FrameworkRole.SILENT) {
+      return traced.isStore
+          && hasPast(frame)
+          && (MessageClasses.isApplications(message) || MessageClasses.isCommon(message));
     } else if (message == BuiltIn.TIMER
         && traced.role != Role.BACKOFF
         && !managesPool(frame)

@@ -55,7 +55,8 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   private static final String RESEQUENCER = "persistence.journal.AsyncWriteJournal$Resequencer";
 
-  private record Traits(Role role, boolean stashes, boolean persists, boolean isJournal) {}
+  private record Traits(
+      Role role, boolean stashes, boolean persists, boolean isJournal, boolean isStore) {}
 
   private static final ClassFacts<Traits> TRAITS = ClassFacts.from(TracedActor::traitsOf);
 
@@ -79,6 +80,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** Whether it is the actor of a journal's plugin. */
   public boolean isJournal;
+
+  /** Whether it is that, or a snapshot store's. Its code may tell the application of a request. */
+  public boolean isStore;
 
   JournalRoute.Call breakerCall = JournalRoute.Call.OTHER;
 
@@ -417,7 +421,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   }
 
   /** Prepares one of the framework's actors for its first record, which most never have. */
-  void describeAsFrameworks() {
+  public void describeAsFrameworks() {
     if (!described) {
       described = true;
       describe(null, name(self), frameworkClass, this);
@@ -454,6 +458,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     } else {
       frameworkClass = type;
       isJournal = TRAITS.get(type).isJournal();
+      isStore = TRAITS.get(type).isStore();
       doesIo = Framework.nameOf(type).startsWith("io.");
       doesSharding = Framework.nameOf(type).startsWith("cluster.sharding.");
       frameworkRole = artery ? FrameworkRole.SILENT : FrameworkRole.of(type);
@@ -487,16 +492,19 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
         roleOf(type),
         Framework.isA(type, "actor.StashSupport"),
         persists,
-        Framework.isA(type, "persistence.journal.AsyncWriteJournal"));
+        Framework.isA(type, "persistence.journal.AsyncWriteJournal"),
+        isPlugin(type));
+  }
+
+  private static boolean isPlugin(Class<?> type) {
+    return Framework.isA(type, "persistence.journal.WriteJournalBase")
+        || Framework.isA(type, "persistence.snapshot.SnapshotStore");
   }
 
   private static Role roleOf(Class<?> type) {
     String name = Framework.nameOf(type);
     if (name.isEmpty()) {
-      boolean plugin =
-          Framework.isA(type, "persistence.journal.WriteJournalBase")
-              || Framework.isA(type, "persistence.snapshot.SnapshotStore");
-      return plugin ? Role.RELAY : Role.APPLICATION;
+      return isPlugin(type) ? Role.RELAY : Role.APPLICATION;
     } else if (name.startsWith("persistence.typed.delivery.")) {
       // A durable queue is a persistent actor like any other.
       return Role.APPLICATION;

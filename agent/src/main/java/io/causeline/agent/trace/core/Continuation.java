@@ -128,7 +128,7 @@ public final class Continuation {
       @Nullable Completion received,
       @Nullable Object function,
       @Nullable Object argument) {
-    SetUp setUp = given.latestAmong(received);
+    SetUp setUp = given.forRunOf(function).latestAmong(received);
     Frame frame = Frames.current().next();
     Continuation run = frame.continuation;
     frame.context.site = setUp.extras == null ? Sites.NONE : setUp.extras.site();

@@ -232,6 +232,13 @@ public abstract class Lane extends OpenStep {
     return lane.state == RELAY && lane.actor().frameworkRole == FrameworkRole.SILENT;
   }
 
+  /** In such a relay, the request in hand if it is a journal or a snapshot store. */
+  @DontInline
+  public static @Nullable Parcel storesRequest() {
+    Lane lane = Frames.withLane();
+    return lane.actor().isStore ? lane.envelope : null;
+  }
+
   /** The running actor if it is the application's; otherwise null. */
   @DontInline
   public static @Nullable TracedActor runningActor() {

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Frame;
@@ -81,6 +82,13 @@ public final class Completion {
   /** For a send that has been made, and whose past is unknown. */
   public static Completion unknownNow() {
     return UNKNOWN.dated();
+  }
+
+  /** For a future that transport completes with this message in hand. */
+  static Completion by(Carrier message) {
+    long tick = message.causelineTick();
+    long record = Stamps.dated(message.causelineRecord(), tick);
+    return new Completion(record, tick, 0, null, ThreadNames.current(), null);
   }
 
   /** The same list, for sends that have all been made. Each unknown past in it has a date. */

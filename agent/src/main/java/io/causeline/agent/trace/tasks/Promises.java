@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
@@ -63,7 +64,12 @@ public final class Promises {
         || isComplete(promise)) {
       return;
     } else if (Lane.isInSilentRelay()) {
-      note(promise, Frames.withLane().pastlessCompletion(ThreadNames.current()));
+      Carrier request = Lane.storesRequest();
+      note(
+          promise,
+          request == null
+              ? Frames.withLane().pastlessCompletion(ThreadNames.current())
+              : Completion.by(request));
     } else {
       completeInFrame(promise, result);
     }

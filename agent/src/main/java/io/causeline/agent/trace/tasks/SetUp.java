@@ -4,6 +4,7 @@ import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.Authors;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
@@ -79,6 +80,15 @@ public final class SetUp extends OwnCarrier {
     }
   }
 
+  /** What a journal or a snapshot store had in hand. */
+  private static final class StoresRequest extends OwnCarrier {
+    final TracedActor store;
+
+    StoresRequest(TracedActor store) {
+      this.store = store;
+    }
+  }
+
   private SetUp(Frame frame, BuiltIn kind, @Nullable Extras extras) {
     this.kind = kind;
     this.extras = extras;
@@ -143,6 +153,33 @@ public final class SetUp extends OwnCarrier {
     standsAlone = false;
     thread = "";
     completion = later.also == null ? later : null;
+  }
+
+  private SetUp(SetUp pastless, Extras its, StoresRequest request) {
+    kind = pastless.kind;
+    owner = request.store;
+    followsNoRead = true;
+    Extras rest = new Extras(null, its.timerMessage, its.zipped, its.completes, its.site);
+    extras = rest.hasOnlySite() && rest.site == Sites.NONE ? null : rest;
+    causelineCarry(request.record, request.tick, kind);
+    turn = pastless.turn;
+    descent = null;
+    plain = Stamps.isPlainSend(record, tick);
+    isOfRequest = false;
+    standsAlone = false;
+    thread = "";
+  }
+
+  /**
+   * The set-up with which this function, or with null a task, runs. What a store's plugin does for
+   * a request follows that request, whose own stamp serves. The framework's replies need no past.
+   */
+  public SetUp forRunOf(@Nullable Object function) {
+    return extras != null
+            && extras.relayed instanceof StoresRequest request
+            && (function == null || Authors.isApplication(function))
+        ? new SetUp(this, extras, request)
+        : this;
   }
 
   /** This set-up, or in its place one of a callback's inputs that descends from it. */
@@ -258,12 +295,26 @@ public final class SetUp extends OwnCarrier {
   }
 
   private static @Nullable OwnCarrier relayedBy(Frame frame) {
-    if (frame.relays == Relays.NOTHING || !Stamp.isRecord(frame.record)) {
+    TracedActor store = storeOf(frame);
+    boolean hasPast =
+        store == null ? Stamp.isRecord(frame.record) : !Stamps.hasNoPast(frame.record, frame.tick);
+    if (frame.relays == Relays.NOTHING || !hasPast) {
       return null;
     }
-    OwnCarrier relayed = new OwnCarrier();
-    relayed.causelineCarry(frame.record, frame.tick, frame.payload);
+    OwnCarrier relayed = store == null ? new OwnCarrier() : new StoresRequest(store);
+    relayed.causelineCarry(Stamps.dated(frame.record, frame.tick), frame.tick, frame.payload);
     return relayed;
+  }
+
+  /** The store that is running, or for whose request the framework's callback runs. */
+  private static @Nullable TracedActor storeOf(Frame frame) {
+    TracedActor running = frame.traced;
+    if (running != null && running.isStore) {
+      running.describeAsFrameworks();
+      return running;
+    }
+    Extras extras = frame.continuation.servesRelayed() ? frame.continuation.setUp().extras : null;
+    return extras != null && extras.relayed instanceof StoresRequest request ? request.store : null;
   }
 
   public boolean hasPast() {
