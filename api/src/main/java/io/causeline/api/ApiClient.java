@@ -557,9 +557,14 @@ public final class ApiClient {
 
   /** The answer to a read, as it came. */
   public byte[] relay(String path) {
+    return relay(path, Duration.ZERO);
+  }
+
+  /** The same for a read that asks the monitor to wait so long for news. */
+  public byte[] relay(String path, Duration wait) {
     return URI.create(path).getPath().equals(STATUS)
         ? statusJson()
-        : connection.callEvenIfStalled(path, READ_TIMEOUT, PATIENCE);
+        : connection.callEvenIfStalled(path, READ_TIMEOUT.plus(wait), PATIENCE);
   }
 
   <T> T read(String path, Class<T> type) {

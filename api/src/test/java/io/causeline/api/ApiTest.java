@@ -490,6 +490,19 @@ class ApiTest {
     }
   }
 
+  @Test
+  void gatewayWaitsForTheFeedAsLongAsItIsAskedAndRefusesAStream() throws IOException {
+    try (WebGateway gateway = new WebGateway(client, 0)) {
+      int port = gateway.loginAddress().getPort();
+      String login = "Authorization: Bearer " + gateway.loginAddress().getFragment().split("=")[1];
+      long end = client.readChanges(0, change -> {});
+
+      assertThat(answer(send(port, "GET /api/v1/changes?waitMs=8500&after=" + end, "", login)))
+          .contains(" 200 ", "application/json");
+      assertThat(answer(send(port, "GET /api/v1/stream", "", login))).contains(" 404 ", "waitMs");
+    }
+  }
+
   private static ApiClient clientOf(int... ports) {
     return new ApiClient(IntStream.of(ports).mapToObj(port -> "127.0.0.1:" + port).toList(), null);
   }

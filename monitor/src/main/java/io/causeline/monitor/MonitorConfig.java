@@ -47,7 +47,7 @@ public record MonitorConfig(
   public static final Duration DEFAULT_ARCHIVE_AGE = Duration.ofDays(2);
   public static final long DEFAULT_STATE_BYTES = 16L << 30;
 
-  private static final long DISK_BYTES_MIN = 16 << 20;
+  public static final long DISK_BYTES_MIN = 16 << 20;
   private static final int DEFAULT_THREADS_MAX = 16;
 
   private static final int ARCHIVE_DAYS_MAX = 365;

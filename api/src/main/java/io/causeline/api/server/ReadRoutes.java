@@ -209,7 +209,7 @@ final class ReadRoutes {
     }
   }
 
-  private static Export format(Context http) {
+  static Export format(Context http) {
     String name = Query.text(http, "format");
     for (Export format : Export.values()) {
       if (format.name().equalsIgnoreCase(name == null ? "json" : name)) {
@@ -297,19 +297,23 @@ final class ReadRoutes {
   private void changes(Context http) throws Exception {
     long after = after(http);
     int limit = Query.limit(http, PAGE_USUAL, Requests.PAGE_MOST);
-    long wait = Query.number("waitMs", Query.text(http, "waitMs"), 0, 0, WAIT_MILLIS_MOST);
+    Duration wait = waitOf(http);
     http.contentType("application/json");
-    if (wait == 0) {
+    if (wait.isZero()) {
       turns.inTurn(it -> it.result(bytes(feed(it, after).json(limit)))).handle(http);
       return;
     }
     admitFollower();
     try {
-      new Following(backend, followersTurns, http, after)
-          .answerWithPage(Duration.ofMillis(wait), limit);
+      new Following(backend, followersTurns, http, after).answerWithPage(wait, limit);
     } finally {
       followers.release();
     }
+  }
+
+  static Duration waitOf(Context http) {
+    return Duration.ofMillis(
+        Query.number("waitMs", Query.text(http, "waitMs"), 0, 0, WAIT_MILLIS_MOST));
   }
 
   private void reportChanges(Context http) {

@@ -48,8 +48,11 @@ public final class WebGateway implements AutoCloseable {
   static void passQuestion(Context http, ApiClient cluster) throws IOException {
     if (http.method().equals(HandlerType.POST)) {
       http.json(cluster.ask(pathOf(http), WriteRoutes.body(http, Requests.ApplyRules.class)));
+    } else if (http.path().equals("/api/v1/stream")) {
+      throw Refusal.notFound("'causeline web' passes on no stream; read 'changes' with 'waitMs'");
     } else {
-      http.contentType("application/json").result(cluster.relay(pathOf(http)));
+      byte[] answer = cluster.relay(pathOf(http), ReadRoutes.waitOf(http));
+      http.contentType(ReadRoutes.format(http).mediaType()).result(answer);
     }
   }
 

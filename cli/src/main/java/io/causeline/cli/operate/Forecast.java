@@ -2,6 +2,7 @@ package io.causeline.cli.operate;
 
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
+import io.causeline.monitor.MonitorConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -70,9 +71,8 @@ record Forecast(
     double cores = gain("cpuSecondsTotal", first, last) / seconds;
     double scale = days * DAY_SECONDS / seconds;
     long archive = Math.round(archived * scale / monitors);
-    long log =
-        Math.round(gain("logAddedBytesTotal", first, last) * LOG_SECONDS / seconds / monitors);
-    long state = Math.round(STATE_COPIES * last.sum("stateBytes") / monitors);
+    long log = settable(gain("logAddedBytesTotal", first, last) * LOG_SECONDS / seconds / monitors);
+    long state = settable(STATE_COPIES * last.sum("stateBytes") / monitors);
     long reports = Math.round(Math.max(0, last.reportBytes - first.reportBytes) * scale);
     return new Forecast(
         days,
@@ -87,6 +87,11 @@ record Forecast(
         archive + log + state + reports,
         Math.round(slices * scale / monitors * HEAP_BYTES_PER_SLICE),
         (int) Math.max(1, Math.ceil(2 * cores / Math.max(1, monitors - 2))));
+  }
+
+  /** A monitor refuses a smaller log or state. */
+  private static long settable(double bytes) {
+    return Math.max(MonitorConfig.DISK_BYTES_MIN, Math.round(bytes));
   }
 
   /** A restart sets the counters back, and catching up is faster than the load. */

@@ -33,7 +33,7 @@ public final class MonitorsCommand {
     for (String told = ""; !client.allowFounding(); Thread.sleep(INIT_PAUSE_MILLIS)) {
       String problem = problemOf(client);
       if (!problem.equals(told) && !problem.contains("monitors init")) {
-        Out.line("Waiting: " + problem);
+        Out.lines("Waiting: " + problem);
       }
       told = problem;
     }

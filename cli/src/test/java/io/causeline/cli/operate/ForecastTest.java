@@ -30,6 +30,15 @@ class ForecastTest {
         .containsPattern("cores +2 ");
   }
 
+  @Test
+  void aLightLoadGetsSizesThatAMonitorTakes() {
+    Forecast light = Forecast.of(7, FIRST, reading(60, 60, Map.of("logAddedBytesTotal", 1e3)));
+
+    assertThat(SizeCommand.describe(light))
+        .containsPattern("log +16m")
+        .containsPattern("state +16m");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "60, cpuSecondsTotal, 5, was not up",
