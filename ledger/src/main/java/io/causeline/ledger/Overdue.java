@@ -13,7 +13,10 @@ import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -45,6 +48,12 @@ public record Overdue(
   /** It takes in the partitions that are this late, so that it need not widen for each. */
   private static final long NAMED_MICROS = 5_000_000;
 
+  /**
+   * A part takes in no partition that could do with a start this much later, since readers have
+   * long taken the time between for healthy.
+   */
+  private static final long TAKEN_IN_MICROS = 10_000_000;
+
   /** A lag that hovers opens the gap again and again. */
   private static final long ONE_INCIDENT_MICROS = 60_000_000;
 
@@ -64,43 +73,86 @@ public record Overdue(
    * @param checked by partition
    */
   public List<Gap> partsToState(View view, List<Long> checked, long now) {
+    return partsToAdd(view, checked, now, NAMED_MICROS);
+  }
+
+  /** The same ahead of the ledger. It shows no new part that the next entry may do without. */
+  public List<Gap> partsToShow(View view, long now) {
+    return partsToAdd(view, view.checkedThrough(), now, SHOWN_MICROS);
+  }
+
+  private List<Gap> partsToAdd(View view, List<Long> checked, long now, long newPartAfter) {
     List<Integer> late =
         IntStream.range(0, Keys.PARTITIONS)
             .filter(partition -> now - checked.get(partition) >= NAMED_MICROS)
             .boxed()
             .toList();
-    long earliest = Collections.min(checked);
-    if (late.isEmpty()) {
-      return List.of();
-    }
-    Map<String, Long> starts = startsByRule(view, earliest, late);
-    long ranUntil = lastRunUntil(view);
-    starts.values().removeIf(start -> start > ranUntil);
+    var starts = new OverdueStarts(view, reaches, checked);
+    Map<String, List<Integer>> unnamed = new TreeMap<>();
+    starts.byRule(late).keySet().forEach(rule -> unnamed.put(rule, late));
+    parts.forEach(part -> strikeOff(part, unnamed));
     List<Gap> changed = new ArrayList<>();
     for (Gap part : parts) {
-      long from =
-          part.rules().stream()
-              .mapToLong(rule -> starts.getOrDefault(rule, now))
-              .reduce(now, Math::min);
-      part.rules().forEach(starts::remove);
+      long stated = Times.micros(part.from()) + Outage.MARGIN_MICROS;
+      List<Integer> lacking =
+          those(late, it -> part.rules().stream().anyMatch(rule -> has(unnamed, rule, it)));
+      boolean takesThem = starts.of(part.rules(), lacking) - stated < TAKEN_IN_MICROS;
+      List<Integer> own = those(late, it -> names(part, it) || (takesThem && lacking.contains(it)));
+      long from = starts.of(part.rules(), own);
       // Late checking can open matches that are older than any that were known.
-      if (from - Outage.MARGIN_MICROS < Times.micros(part.from())
-          || (part.keyRanges() != null && !part.keyRanges().containsAll(late))) {
-        changed.add(part.widenedBy(part(part.id(), part.rules(), from, part.reason(), late)));
+      if (takesThem || from < stated) {
+        Gap wider = part.widenedBy(part(part.id(), part.rules(), from, part.reason(), own));
+        changed.add(wider);
+        strikeOff(wider, unnamed);
       }
     }
-    Map<Long, List<String>> rulesByStart = new TreeMap<>(Comparator.reverseOrder());
-    starts.forEach(
-        (rule, from) -> rulesByStart.computeIfAbsent(from, none -> new ArrayList<>()).add(rule));
-    Blame blame =
-        isOpen() ? new Blame(incident, parts.get(0).reason()) : blame(view, earliest, now);
-    int number = parts.size();
-    for (Map.Entry<Long, List<String>> rules : rulesByStart.entrySet()) {
-      String id = idOf(number++, view);
-      changed.add(
-          part(id, rules.getValue(), rules.getKey(), blame.reason, late).partOf(blame.incident));
-    }
+    unnamed.values().removeIf(it -> it.isEmpty() || now - starts.checked(it) < newPartAfter);
+    changed.addAll(newParts(unnamed, starts, view, now));
     return changed;
+  }
+
+  /** Rules with the same start and the same partitions share a part. */
+  private List<Gap> newParts(
+      Map<String, List<Integer>> unnamed, OverdueStarts starts, View view, long now) {
+    record Extent(long from, List<Integer> partitions) {}
+    Map<Extent, List<String>> rules = new LinkedHashMap<>();
+    unnamed.forEach(
+        (rule, partitions) -> {
+          var extent = new Extent(starts.of(List.of(rule), partitions), partitions);
+          rules.computeIfAbsent(extent, none -> new ArrayList<>()).add(rule);
+        });
+    List<Extent> extents = new ArrayList<>(rules.keySet());
+    extents.removeIf(it -> it.from == Long.MAX_VALUE);
+    extents.sort(Comparator.comparingLong(Extent::from).reversed());
+    List<Gap> added = new ArrayList<>();
+    for (Extent it : extents) {
+      Blame blame =
+          isOpen()
+              ? new Blame(incident, parts.get(0).reason())
+              : blame(view, starts.checked(it.partitions), now);
+      String id = idOf(parts.size() + added.size(), view);
+      List<String> names = Objects.requireNonNull(rules.get(it));
+      added.add(part(id, names, it.from, blame.reason, it.partitions).partOf(blame.incident));
+    }
+    return added;
+  }
+
+  private static void strikeOff(Gap part, Map<String, List<Integer>> unnamed) {
+    for (String rule : part.rules()) {
+      unnamed.computeIfPresent(rule, (any, all) -> those(all, it -> !names(part, it)));
+    }
+  }
+
+  private static boolean has(Map<String, List<Integer>> byRule, String rule, int partition) {
+    return byRule.getOrDefault(rule, List.of()).contains(partition);
+  }
+
+  private static boolean names(Gap part, int partition) {
+    return part.keyRanges() == null || part.keyRanges().contains(partition);
+  }
+
+  private static List<Integer> those(List<Integer> partitions, Predicate<Integer> test) {
+    return partitions.stream().filter(test).toList();
   }
 
   private record Blame(String incident, String reason) {}
@@ -133,36 +185,6 @@ public record Overdue(
         ("overdue " + view.lineageId() + " " + closedAt + " " + part).getBytes(UTF_8));
   }
 
-  /** For each rule, its earliest trigger whose violation may have no report or gap yet. */
-  private Map<String, Long> startsByRule(View view, long checked, List<Integer> partitions) {
-    List<StoredRules> versions = new ArrayList<>(view.earlierRules());
-    versions.add(view.rules());
-    List<Integer> latest = view.rules().rules().stream().map(Installed::serial).toList();
-    Map<String, Long> starts = new TreeMap<>();
-    long endedAt = Long.MAX_VALUE;
-    for (int at = versions.size() - 1; at >= 0 && endedAt > checked; at--) {
-      long appliedAt = versions.get(at).appliedAt();
-      for (Installed rule : versions.get(at).rules()) {
-        Long reach = reaches.get(rule.serial());
-        // Whatever an edit has kept of a rule is covered with the version before.
-        long start = reach != null ? checked - reach : appliedAt > checked ? appliedAt : 0;
-        // What is known of open matches is of the rule's latest form.
-        if (latest.contains(rule.serial())) {
-          start = Math.max(start, oldestOpenMatch(view, rule.name(), partitions));
-        }
-        if (rule.on()) {
-          starts.merge(rule.name(), Math.max(start, rule.installedAt()), Math::min);
-        }
-      }
-      endedAt = appliedAt;
-    }
-    return starts;
-  }
-
-  private static long oldestOpenMatch(View view, String rule, List<Integer> partitions) {
-    return partitions.stream().mapToLong(it -> view.openSince().get(rule, it)).min().orElse(0);
-  }
-
   private static Gap part(
       String id, List<String> rules, long from, String reason, List<Integer> partitions) {
     return new Gap(
@@ -176,12 +198,5 @@ public record Overdue(
             partitions.size() == Keys.PARTITIONS ? null : partitions,
             List.of())
         .causedBy(Cause.BEHIND);
-  }
-
-  /** No trigger is later. */
-  private static long lastRunUntil(View view) {
-    return view.roster().stream()
-        .mapToLong(node -> node.hasEnded() ? node.since() : Long.MAX_VALUE)
-        .reduce(view.storage().forgottenNodes().lastEnd(), Math::max);
   }
 }

@@ -41,7 +41,7 @@ public record ShownOverdue(
     if (!isDue) {
       return new ShownOverdue(List.of(), 0, List.of(), view.toldThrough());
     }
-    List<Gap> unstored = overdue.partsToState(view, view.checkedThrough(), now);
+    List<Gap> unstored = overdue.partsToShow(view, now);
     // With no gap to stand on, a node may have joined of which this view knows nothing.
     long told = overdue.isOpen() || !unstored.isEmpty() ? now - Overdue.SHOWN_MICROS : 0;
     return new ShownOverdue(

@@ -80,7 +80,7 @@ class OverdueTest {
   @Test
   void whatAMonitorShowsInAStallIsStoredAfterwardsThoughProgressWasOnItsWay() {
     View view = store.view();
-    List<Gap> shown = view.overdue().partsToState(view, view.checkedThrough(), time(109));
+    List<Gap> shown = view.overdue().partsToShow(view, time(109));
     checked(107, 108);
     pulse(109.5);
 
@@ -96,6 +96,24 @@ class OverdueTest {
 
     pulse(110);
     assertThat(gaps().map(Gap::keyRanges)).containsOnly(List.of(0, 1));
+  }
+
+  @Test
+  void aPartitionThatIsLateOnlyMuchLaterGetsAPartOfItsOwn() {
+    for (int second = 102; second <= 120; second += 2) {
+      checked(IntStream.range(1, Keys.PARTITIONS), second, second);
+    }
+    checked(IntStream.range(2, Keys.PARTITIONS), 124, 124);
+    View view = store.view();
+    assertThat(view.overdue().partsToShow(view, time(128.8)))
+        .noneMatch(it -> it.rules().contains("brief"));
+    List<Gap> shown = view.overdue().partsToShow(view, time(128.9));
+    pulse(125);
+
+    assertThat(gaps()).containsAll(shown);
+    assertThat(gaps().map(it -> it.rules() + " " + show(it.from()) + " " + it.keyRanges()))
+        .containsExactlyInAnyOrder("[brief] 97.5 [0]", "[brief] 117.5 [1]", "[endless] 29.5 [0, 1]");
+    assertThat(gaps().map(Gap::incidentOrId).distinct()).hasSize(1);
   }
 
   @Test
