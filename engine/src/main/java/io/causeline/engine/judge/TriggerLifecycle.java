@@ -384,7 +384,8 @@ final class TriggerLifecycle {
               null,
               null,
               null,
-              key.moment.frontier());
+              key.moment.frontier(),
+              /* hadGap= */ true);
       key.scope.output.undecided.add(new Output.Undecided(check, trigger, settledAt));
     }
   }
@@ -704,7 +705,8 @@ final class TriggerLifecycle {
               keyOf(trial, doubt, culprit),
               suspect,
               suspect == null && suspicion.isOutdated(culprit, trial) ? null : culprit,
-              isNews ? Long.MAX_VALUE : key.moment.frontier()));
+              isNews ? Long.MAX_VALUE : key.moment.frontier(),
+              /* hadGap= */ !isFirst));
       limits.onUnchecked.accept(trial.check.rule.name(), trial.clock);
       change(trial.check, trial.use, TriggerState.Change.DOUBTED);
     }

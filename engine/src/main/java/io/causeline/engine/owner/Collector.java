@@ -145,7 +145,10 @@ final class Collector {
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
-    output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
+    Predicate<Unchecked> isOld = trigger -> gaps.isCovered(trigger, covered, situation.openSince());
+    // An earlier pass may have had no doubt, and the match open. It then needs its gap even so.
+    output.unchecked.replaceAll(it -> !it.hadGap() && isOld.test(it) ? it.withoutSuspect() : it);
+    output.unchecked.removeIf(isOld);
     output.unchecked.removeIf(
         trigger ->
             pass.scope.isLate
