@@ -7,7 +7,6 @@ import io.causeline.engine.judge.ClauseAllowances;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Letters;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -39,14 +38,11 @@ final class Pacing {
 
   private static final int LATE_SEARCHES_MAX = 4_000;
 
-  private static final int SLICES_APART_MAX = 2;
-
   final StoredProgress stored;
 
   final Flood flood;
   final Surges surges = new Surges();
 
-  private final int threads;
   private final boolean timeIsReal;
   private final LongSupplier stopwatch;
   private final Questions questions;
@@ -75,7 +71,6 @@ final class Pacing {
       Questions questions,
       FetchedRoom fetched,
       Letters toKeys) {
-    threads = config.threads;
     timeIsReal = config.timeIsReal;
     stopwatch = config.stopwatch;
     this.questions = questions;
@@ -245,26 +240,6 @@ final class Pacing {
    */
   boolean holdsSlicesBack() {
     return flood.holdsSlicesBack() || (hasBacklog && answersPileUp());
-  }
-
-  /**
-   * Takes out those of the partitions that should leave this turn to the ones behind them. After a
-   * takeover, that keeps the latest report as early as it can be. A partition that is past the
-   * promise anyway holds no other back, and neither do fewer than there are threads.
-   */
-  void leaveToThoseBehind(Set<Partition> ready, long now) {
-    if (!timeIsReal || ready.size() <= threads) {
-      return;
-    }
-    long[] cursors =
-        ready.stream()
-            .filter(each -> now - each.frontier() < Timing.PROMISE)
-            .mapToLong(each -> each.pass.nextSlice)
-            .sorted()
-            .toArray();
-    if (cursors.length > threads) {
-      ready.removeIf(each -> each.pass.nextSlice > cursors[threads - 1] + SLICES_APART_MAX);
-    }
   }
 
   boolean hasTimeToSpare() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * before. If the records come, or time is to spare again, a second pass starts from the snapshot,
  * reports what the first could not, and takes its place when it has caught up.
  */
-final class Partition {
+final class Partition implements Precedence.Cursor {
   final int number;
   final ShownSuspects suspects;
   final Census census;
@@ -86,12 +86,19 @@ final class Partition {
   }
 
   /** When it could first have been judged beyond a time. */
-  long sealableAt(long time) {
+  @Override
+  public long sealableAt(long time) {
     return lateness.sealableAt(time + pass.scope.coverage.clocks.skewSince(time));
   }
 
+  @Override
+  public long nextSlice() {
+    return pass.nextSlice;
+  }
+
   /** How far its first pass has come, with what that has just skipped. */
-  long frontier() {
+  @Override
+  public long frontier() {
     return Math.max(pass.moment.frontier(), pass.skippedThrough());
   }
 
