@@ -11,8 +11,10 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,28 @@ class FloodTest {
     assertThat(scene.gaps()).allMatch(gap -> gap.keys() != null);
     assertThat(listedKeys(scene)).isBetween(2_000, 2_300);
     assertThat(scene.reports()).hasSize(3_000).allMatch(Report::complete);
+  }
+
+  @Test
+  void aBacklogOfSomePartitionsIsNoFlood() throws RuleException {
+    config.timeIsReal = true;
+    config.chainEventsPerSecond = 60_000;
+    Scene scene = new Scene(config, PAID);
+    scene.pass(ofSeconds(1));
+    List<Integer> moving = IntStream.range(0, Keys.PARTITIONS / 2).boxed().toList();
+    var saved = moving.stream().map(it -> scene.engine.checkpoint(it, true).bytes()).toList();
+    scene.findingsAreLost = true;
+    for (int round = 0; round < 200; round++) {
+      breakIt(scene, 2 * round, 2);
+      scene.pass(ofMillis(100));
+    }
+
+    scene.findingsAreLost = false;
+    moving.forEach(it -> scene.adopt(it, List.of(saved.get(it))));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).hasSizeGreaterThan(150);
+    assertThat(scene.gaps()).isEmpty();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each clause may say on one monitor. Threads share these, and may overspend them a little.
@@ -32,6 +33,9 @@ public final class ClauseAllowances {
 
   /** Searches are given up for so long after a flood. Then they must show whether it goes on. */
   private static final long FLOOD_ASSUMED_MICROS = Timing.PROMISE / 2;
+
+  /** An allowance can bear the violations of so long a time at once. */
+  private static final long APART_MICROS = 3 * Timing.RETRY;
 
   private final int chainEventsPerSecond;
   final BiPredicate<String, String> reportGetsChain;
@@ -111,9 +115,25 @@ public final class ClauseAllowances {
     private final Budget found = assuredBudget();
 
     private long floodsUntil;
+    private long latest;
+    private @Nullable Chains ofEarlierTime;
 
     Chains(boolean usesSpareTime) {
       this.usesSpareTime = usesSpareTime;
+    }
+
+    /**
+     * The allowance for a time of the run. Partitions that are far behind the others have their
+     * own, or all the violations of their backlog would count as those of one moment.
+     */
+    Chains at(long time) {
+      latest = Math.max(latest, time);
+      if (time >= latest - APART_MICROS) {
+        return this;
+      }
+      Chains earlier = ofEarlierTime == null ? new Chains(usesSpareTime) : ofEarlierTime;
+      ofEarlierTime = earlier;
+      return earlier;
     }
 
     /** A late pass goes on only while there is time to spare, so its reports need no limit. */
@@ -251,7 +271,7 @@ public final class ClauseAllowances {
   /** Whether some clause is broken more often than its assured allowance covers. */
   public boolean isAnyFlooding(long now) {
     for (OfClause clause : byCheck.values()) {
-      if (clause.reports.assured.isSpent(now)) {
+      if (clause.reports.assured.isSpent(now) || clause.reports.at(now).assured.isSpent(now)) {
         return true;
       }
     }
@@ -265,7 +285,7 @@ public final class ClauseAllowances {
     if (hasTimeToSpare() || scope.isLate) {
       return false;
     }
-    Chains reports = of(check).reports;
+    Chains reports = of(check).reports.at(now);
     return now < reports.floodsUntil && reports.assured.isSpent(now);
   }
 

@@ -122,7 +122,7 @@ final class TriggerLifecycle {
       return refused && due == DONE ? postponements.postpone(check, use) : due;
     } catch (NotYet question) {
       boolean waitsOn = key.hasWaited && !key.scope.isLate;
-      if (floods && !limits.of(check).reports().admitSearch(frontier)) {
+      if (floods && !limits.of(check).reports().at(frontier).admitSearch(frontier)) {
         return giveWay(check, use, Doubt.FLOOD);
       } else if (mayGiveWay
           && (key.graph().isCrowdedOut
@@ -524,7 +524,7 @@ final class TriggerLifecycle {
     }
     if (said != digest) {
       key.budget.requireRoomForChain();
-      ClauseAllowances.Chains chains = limits.of(check).reports();
+      ClauseAllowances.Chains chains = limits.of(check).reports().at(key.moment.frontier());
       settledAt = settledAt(trial, partner);
       boolean flood = said == Notes.ABSENT && !admits(chains, trial, code);
       Report report = flood ? null : reportOrKeptSuspect(id, trial, matches);
