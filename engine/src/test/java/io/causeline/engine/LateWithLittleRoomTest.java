@@ -77,6 +77,8 @@ class LateWithLittleRoomTest {
 
   @Test
   void copiesGiveTheirRoomToThePresent() throws RuleException {
+    // With more heap, too few copies would lie beside the rows to make room for the new ones.
+    config = new EngineConfig(3 << 19);
     Scene scene = sceneWithOpenMatches();
     breakRuleUnheard(scene);
     wordsMax = wordsTaken.get();
@@ -126,8 +128,7 @@ class LateWithLittleRoomTest {
   private Scene sceneWithOpenMatches() throws RuleException {
     config.stateMemory =
         longs -> wordsTaken.addAndGet(longs) > wordsMax ? null : LongBuffer.allocate(longs);
-    // How well rows pack depends on the dock's identity, and the sizes above suit this one.
-    Scene scene = Scene.withNoSecret(config, RULES);
+    Scene scene = new Scene(config, RULES);
     open(scene, OPEN);
     return scene;
   }

@@ -71,6 +71,7 @@ final class Collector {
       if (stated != null) {
         totals.put(partition.number, stated);
       }
+      lateChecking.stopIfOutOfRoom(partition);
       if (partition.latePass != null) {
         collect(partition, partition.latePass, situation, reports, violated, cleared);
         partition.latePass.scope.output.counts.settle(through, plan);

@@ -340,6 +340,15 @@ final class LateChecking {
     }
   }
 
+  /** Call it before a late pass is collected. What that has had to forget, the first still has. */
+  void stopIfOutOfRoom(Partition partition) {
+    Pass late = partition.latePass;
+    if (late != null && late.hasLackedRoom && !partition.lateNeedsHeap) {
+      partition.lateNeedsHeap = true;
+      stop(partition);
+    }
+  }
+
   /** Starts or ends the partition's late pass, if either is due. */
   void review(Partition partition, List<Partition> all, long present) {
     restoredBytes = isNewTurn && pacing.hasTimeToSpare() ? 0 : restoredBytes;
@@ -441,6 +450,7 @@ final class LateChecking {
     // A run of empty slices can take it past its stop.
     late.stopsAt = Long.MAX_VALUE;
     late.rows.arena().takesOnlySpareMemory = false;
+    partition.lateNeedsHeap = false;
     partition.pass = late;
     partition.latePass = null;
     partition.lateFrom = null;

@@ -110,7 +110,7 @@ final class LateRoom {
       return null;
     }
     long needed = (long) from.bytes.length() * RESTORED_PER_PACKED_BYTE;
-    if (memory.canSpare(needed)) {
+    if (memory.canSpare(needed) && !partition.lateNeedsHeap) {
       return memory;
     }
     boolean isFirst = Stream.concat(first.stream(), late.stream()).noneMatch(this::isOnHeap);

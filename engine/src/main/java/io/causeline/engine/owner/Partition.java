@@ -38,6 +38,9 @@ final class Partition implements Precedence.Cursor {
   /** Whether the present late pass has left any trigger unchecked. */
   boolean latePassLeftSome;
 
+  /** Whether the last late pass ran out of room, so that the next must be on the heap. */
+  boolean lateNeedsHeap;
+
   final CoverageStatements coverage;
 
   /** How far the pass had come that it began with here, and when that was. */

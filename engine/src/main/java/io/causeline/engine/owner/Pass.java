@@ -64,6 +64,9 @@ final class Pass {
 
   boolean isBehind;
 
+  /** Whether a row has ever found the memory used up. */
+  boolean hasLackedRoom;
+
   /** While it has a backlog, an answer that is slow is waited for, and not taken for lost. */
   boolean isCatchingUp;
 
@@ -494,6 +497,7 @@ final class Pass {
     if (!(expires ? rows.storeUntil(row, due) : rows.store(row, visit.hasTrigger, due))) {
       visit.forgetRow(scope, "there was no room for more open matches");
       outOfRoom |= row.length <= Rows.WORDS_MAX;
+      hasLackedRoom |= outOfRoom;
     }
   }
 
