@@ -68,6 +68,20 @@ class OwnShareTest {
   }
 
   @Test
+  void soItDoesWhileCheckingIsLateButInStepsOfSixSeconds() {
+    after(3, 2, 70);
+    assertThat(partsInEachSecond(19, 1, 50)).containsSubsequence(6, 8, 10, Share.PARTS);
+  }
+
+  @Test
+  void besideMonitorsWithLittleToDoThatTakesUnderTenSeconds() {
+    after(3, 2, 70);
+    isLate = false;
+    others = others(25);
+    assertThat(after(10, 1, 25)).isEqualTo(Share.PARTS);
+  }
+
+  @Test
   void anOverloadOfAllMovesNothing() {
     others = others(80);
     assertThat(partsInEachSecond(60, 1.3, 200)).containsOnly(Share.PARTS);
