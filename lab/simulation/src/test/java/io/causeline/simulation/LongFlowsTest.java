@@ -92,6 +92,12 @@ class LongFlowsTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIsOneWhenFaultsOverlap(long seed) {
+    Churn.run(seed);
+  }
+
   private static void start(World world, int nodes, boolean disksAreShort) {
     world.workload.hasLongFlows = true;
     world.monitors.forEach(it -> it.disk.isShort = disksAreShort);

@@ -10,6 +10,7 @@ import io.causeline.wire.CapturePlan;
 import io.causeline.wire.SimBatches;
 import io.causeline.wire.batch.FinishedBatch;
 import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -172,7 +173,11 @@ final class SimAgent {
 
     void transmit() {
       broken |= !process.isAlive();
-      if (timeline.now() < heldUntil) {
+      boolean awaitsEndOfRound =
+          process.ledger.hasLongRounds && Slices.of(timeline.now()) % Slices.IN_A_LONG_ROUND != 0;
+      if (awaitsEndOfRound) {
+        return;
+      } else if (timeline.now() < heldUntil) {
         heardAt = timeline.now();
         return;
       }

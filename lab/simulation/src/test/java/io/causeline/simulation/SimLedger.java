@@ -3,6 +3,7 @@ package io.causeline.simulation;
 import static io.causeline.simulation.Timeline.MILLI;
 import static io.causeline.simulation.Timeline.SECOND;
 
+import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Series;
@@ -53,6 +54,9 @@ final class SimLedger implements AutoCloseable {
   long stalledUntil;
 
   int refusals;
+
+  /** How many writes have waited for the end of a long round. */
+  int writesInLongRounds;
 
   private final World world;
   private final Timeline timeline;
@@ -226,7 +230,8 @@ final class SimLedger implements AutoCloseable {
     world.oracle.stored(changed);
   }
 
-  private record Write(LongConsumer changeAt, CompletableFuture<Void> done, boolean ofEngine) {}
+  private record Write(
+      LongConsumer changeAt, CompletableFuture<Void> done, boolean ofEngine, long dueAt) {}
 
   /** One process's door to the ledger. */
   final class Replica extends UnusedLedgerParts {
@@ -234,7 +239,9 @@ final class SimLedger implements AutoCloseable {
     private final Executor process;
     private final ArrayDeque<Write> writes = new ArrayDeque<>();
     private final long caughtUpAt = timeline.now() + world.dice.between(200 * MILLI, 2 * SECOND);
+    boolean hasLongRounds;
     private long contactAt;
+    private long engineDueAt;
     private long changesSeen;
     private View view = SimStore.beforeCatchingUp(members);
 
@@ -318,6 +325,11 @@ final class SimLedger implements AutoCloseable {
       return write(time -> store.advanceCursor(consumer, sequence, time));
     }
 
+    @Override
+    public void useLongRounds(boolean longRounds) {
+      hasLongRounds = longRounds;
+    }
+
     /** Elections here take their time. */
     @Override
     public void missLeader(String name) {}
@@ -362,8 +374,18 @@ final class SimLedger implements AutoCloseable {
     }
 
     private CompletableFuture<Void> write(boolean ofEngine, LongConsumer changeAt) {
-      writes.add(new Write(changeAt, new CompletableFuture<>(), ofEngine));
+      long held = ofEngine && hasLongRounds ? microsUntilLongRoundIsSent() : 0;
+      writesInLongRounds += held > 0 ? 1 : 0;
+      // No write of the engine passes another.
+      long due = timeline.now() + held;
+      engineDueAt = ofEngine ? Math.max(engineDueAt, due) : engineDueAt;
+      writes.add(
+          new Write(changeAt, new CompletableFuture<>(), ofEngine, ofEngine ? engineDueAt : due));
       return writes.getLast().done();
+    }
+
+    private long microsUntilLongRoundIsSent() {
+      return Ledger.microsUntilLongRoundIsSent(Objects.requireNonNull(monitor.process).clock.now());
     }
 
     private void work() {
@@ -385,7 +407,7 @@ final class SimLedger implements AutoCloseable {
       List<Write> done =
           monitor.writesHang || timeline.now() < stalledUntil
               ? List.of()
-              : writes.stream().filter(write -> !(holdsFindings && write.ofEngine())).toList();
+              : writes.stream().filter(write -> !(holdsFindings && write.ofEngine())).filter(write -> write.dueAt() <= timeline.now()).toList();
       writes.removeAll(done);
       for (Write write : done) {
         write.changeAt().accept(leading.process.clock.known() ? leading.process.clock.now() : 0);

@@ -5,7 +5,7 @@ import static io.causeline.simulation.Timeline.SECOND;
 import static io.causeline.simulation.Timeline.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.host.Timing;
+import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
@@ -24,6 +24,9 @@ import java.util.Objects;
  * for false reports and silent misses throughout. What else is promised depends on the scenario.
  */
 final class Simulation {
+  /** The seeds from here on have so many nodes that the cluster is {@link Calm} between faults. */
+  static final long FIRST_CALM_SEED = 1_000_000_000_000L;
+
   private static final long PROMISE = 10 * SECOND;
   private static final long FAULT_MAX = 14 * SECOND;
   private static final long CAUGHT_UP = 3 * SECOND;
@@ -111,7 +114,8 @@ final class Simulation {
   private Outcome play() {
     world.lossRate = world.faultDice.chance(0.5) ? 0 : 0.02;
     world.monitors.forEach(it -> timeline.after(world.faultDice.between(0, SECOND), it::start));
-    for (int i = 0; i < 3; i++) {
+    boolean mayBeCalm = seed >= FIRST_CALM_SEED;
+    for (int i = 0; i < (mayBeCalm ? Calm.NODES_MIN + 2 : 3); i++) {
       world.addAgent();
     }
     timeline.every(60 * MILLI, this::book);
@@ -144,6 +148,7 @@ final class Simulation {
                 * SECOND);
     booking = false;
     checkSettled(mendedAt);
+    assertThat(world.ledger.writesInLongRounds > 0).as("long rounds").isEqualTo(mayBeCalm);
     return new Outcome(
         world.oracle.violations,
         List.copyOf(world.ledger.reports.keySet()),
@@ -240,7 +245,7 @@ final class Simulation {
 
   /** An agent finds out only by its timeout that its old connection is dead. */
   private void awaitAgents() {
-    long deadline = timeline.now() + Timing.AGENT_RESENDS;
+    long deadline = timeline.now() + 2 * SECOND;
     while (!world.agents.stream()
         .filter(SimAgent::running)
         .allMatch(agent -> world.monitors.stream().anyMatch(agent::isAt))) {

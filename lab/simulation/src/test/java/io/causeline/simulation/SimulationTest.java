@@ -22,6 +22,13 @@ class SimulationTest {
     assertPasses(SEEDS, Simulation::run);
   }
 
+  @Test
+  void soDoesAClusterThatIsCalmWhenTheyCome() {
+    // Every other seed, so that four of them fail nodes and overload monitors too.
+    assertPasses(
+        Math.max(1, SEEDS / 15), seed -> Simulation.run(Simulation.FIRST_CALM_SEED + 2 * seed));
+  }
+
   @ParameterizedTest
   @FieldSource("io.causeline.monitor.sim.Sweep#HARDER")
   void degradesGracefully(Scenario scenario) {

@@ -33,9 +33,6 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public void useLongRounds(boolean longRounds) {}
-
-  @Override
   public Runnable onChange(Consumer<View> listener) {
     throw new UnsupportedOperationException();
   }
