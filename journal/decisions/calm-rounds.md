@@ -42,4 +42,4 @@ When a monitor dies, `checkedThrough` is up to 0.4 s older than it would have be
 - Calm first ended when `checkedThrough` was 2 s behind the clock. A long round and a long search come near that by themselves.
 - Findings first waited until the last entry was 300 ms old. Another writer could have put that off for ever, so they wait one round at most.
 
-The simulation has too few nodes to be calm. With the threshold set to one node, 24 of its seeds passed. Its ledger has no rounds.
+The simulation's seeds from 1,000,000,000,000 on have 34 nodes, and must reach long rounds. Its ledger then holds findings until the round's end, and its agents send every fourth slice.

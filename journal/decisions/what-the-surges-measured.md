@@ -125,9 +125,4 @@ The cold start of `restart` had 45% in time, and had not caught up after 45 s. A
 
 ## Who goes first
 
-Both patches are in `experiments/who-goes-first`.
-
-| Patch | Gain | Why it is not in the product |
-|---|---|---|
-| The present before the replay, once the present is 3.5 s behind, for up to 25 s | With the other, 26% to 59% in `two-killed`, steady. The latest report came after 31 s in place of 25 | It shows [a fault of the overdue gap](../bugs/gaps/overdue-gap-takes-in-healthy-time.md), which must be mended first |
-| A short turn for the answers between two long ones | 44 to 46% in `goodput`. The median delay in the burst's first 10 s fell by 0.5 to 0.8 s, and the backlog drained 2 s later | That is within the noise |
+The two patches of that look have [an entry of their own](who-goes-first.md).

@@ -10,3 +10,21 @@ The archive's [ruling out of slices](../../decisions/takeovers-in-a-burst.md#ind
 **Next.** Run the script with its folder kept, on cores that are short but let the simulator hold its rate.
 
 In the same sitting, `fleet-dead-node` left 24% of the triggers unchecked where it allows 3%, and `fleet-long-window` 99% of its worst rule's where it allows 5%. Both had machines' deaths, for which [no sound cure is known](../../decisions/killed-containers.md). Neither had a wrong answer.
+
+## A miss of that shape, found by reading
+
+A replay or a late pass meets triggers that have long had their gap, and drops those. For a trigger with a suspect, it dropped all that lay over a second before the stored progress: a suspect's window has closed, so the earlier owner must have judged it.
+But a window of steps gets its suspect while it is still open, as soon as a loss spoils its count and enough steps are seen. So:
+
+1. The first owner has a match of `within 5 steps or 30s` open, with no doubt and no gap.
+2. The next owner's replay has a doubt that the first had not, such as a piece that it lacks. Its first word of that trigger comes with a suspect, and is dropped.
+3. The trigger counts as flagged, and so is never flagged again. It has no report and no gap.
+
+A late pass usually follows and says the same again, which hid this. Starved monitors have no time for one.
+That fits the run: it had losses, starved monitors, and `paid-release`, whose windows stay open. **It is not proved that this was its cause.**
+
+**Fix.** If it is the pass's first word of that trigger, only the suspect is dropped. The gap is then held to the same test as any other.
+
+**Test.** `OpenMatchInAReplayTest`. The simulation's rules count no steps, so it could not have found this.
+
+**Read, with no fault found:** two owners at once, gaps that are stated again after they were called checked, a stale oldest open match just after a late pass, and the lacks of a node that is declared gone.

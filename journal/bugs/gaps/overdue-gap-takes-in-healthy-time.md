@@ -1,10 +1,17 @@
-# The overdue gap can take in time that had read as healthy (open)
+# The overdue gap took in time that had read as healthy
 
-**Found by** the simulation's `TAKEOVER_BEHIND`, seed 1, with the patch that [leaves a replay behind](../../decisions/what-the-surges-measured.md#who-goes-first). It has not been seen without that.
+**Found by** the simulation's `TAKEOVER_BEHIND`, seed 1, once [a replay could be left behind](../../decisions/who-goes-first.md).
 
 **How it showed.** A trigger that `checkedThrough` had passed over 10 s before, with no gap, came under the open overdue gap.
 
-**Cause,** by our reading. That gap names only the partitions that are late, and has one start for all. When a further partition becomes late, it is added to the same part, whose start may be far older than that partition's progress.
-It takes partitions that stand over 10 s apart, which the patch makes usual. The gap errs wide, and hides nothing.
+**Cause.** That gap names only the partitions that are late, and had one start for all. A further partition was added to the same part, whose start could be far older than that partition's progress.
+The gap erred wide, and hid nothing.
 
-**Not fixed.** Partitions that become late afterwards need a part of their own.
+**Fix.** A part takes in further partitions only if they need a start less than 10 s after its own. Others get a new part of the same incident. Each part's start now follows from its own partitions alone.
+Ahead of the ledger, a monitor shows such a part only once it is 8.9 s late, where the ledger stores it from 5 s on. Otherwise it would often show one that the next entry does without.
+
+A part for each partition was not chosen, since an overload would then give 60 times as many.
+
+**What is left.** If the entry with a partition's progress takes 4 s to be stored, a part may be shown and never stored. The reports come with that entry.
+
+**Test.** `OverdueTest.aPartitionThatIsLateOnlyMuchLaterGetsAPartOfItsOwn`, and that seed.

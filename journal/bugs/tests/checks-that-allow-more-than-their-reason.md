@@ -27,7 +27,7 @@ It too was by someone who made none of them, and ran nothing.
 |---|---|---|
 | `SlowMonitorsTest` | Its slowdown moved from 15 to 35 s, past the new half minute in which no share moves | The first form is back beside it, and fails: slow-after-takeover |
 | `SingleFaultsTest.gapsThatComeLongAfterwardsLieUnderTheOverdueGap` | An overdue gap that closes too early | Fixed |
-| `LateWithLittleRoomTest` | It runs with no secret for ids. With one, two of its seven cases run out of room, since its sizes suit one identity | Open. Both cases already size their room by the state, so the product may be at fault: with half as much room again, one partition forgets all its open matches, under a gap |
+| `LateWithLittleRoomTest` | It runs with no secret for ids. With one, two of its seven cases run out of room, since its sizes suit one identity | Fixed. One was [the product's fault](../overload/late-pass-out-of-room.md). In the other, nearly all copies then fitted on the heap, and left no room to give, so its heap is a quarter smaller |
 | `OldCheckpointsTest` | It runs with no secret too. One reader found that weaker, and one found the test stricter | It stands. The old releases wrote those checkpoints with no secret, and a cluster that starts from them has none for its keys |
 | `lab/check upgrade` and `pekko-upgrade` | In the load just after the upgrade, any of 17 rules with no report. Only three have a reason. The last load of the second was made twice as long after it had failed | Fixed. Each of the 17 needs a report. The long load may lack only half the share of reports, so no more than the short one could |
 | The find pause-is-one-row | A count that is 1% too high, and a row for a slow search. Its kill also moved from 100 to 115 s, for no stated reason | The kill is at 100 s again. The strict count is the open find left-too-high |
@@ -43,8 +43,8 @@ This one too was by someone who made none of them, and ran nothing.
 
 | Where | What would now pass | The mend |
 |---|---|---|
-| `OwnShareTest` | A share that takes 13 s to return, where it had 10, and one that never returns while its monitor is late | A case that is late |
-| The simulation's `BACKLOG` | Its drain is timed from the agents' return, up to 3 s later, and each second of that adds about 16. The reason is sound | A limit of 2 s |
+| `OwnShareTest` | A share that takes 13 s to return, where it had 10, and one that never returns while its monitor is late | Done: a case that is late, and one beside light monitors that has 10 s |
+| The simulation's `BACKLOG` | Its drain is timed from the agents' return, up to 3 s later, and each second of that adds about 16. The reason is sound | Done: a limit of 2 s |
 | `RecorderTest` | Allocation that comes and goes, since the best of three rounds counts | |
 | The mutants | 27 went with the agendas, and 23 came. The plain path's guards for budgets and notes have none, nor has `Coverage`'s check of associations | |
 | The property test's seeds for scopes | One key that begins out of scope excuses every gap for an unknown history in its case, and every verdict that such a rule owes | Done: both are narrowed to the keys that begin there. The first 600 seeds for scopes still pass |

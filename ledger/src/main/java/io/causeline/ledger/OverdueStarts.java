@@ -1,24 +1,15 @@
 package io.causeline.ledger;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.ledger.StoredRules.Installed;
-import io.causeline.report.Cause;
-import io.causeline.report.Gap;
-import io.causeline.report.NodeState;
-import io.causeline.report.Outage;
-import io.causeline.report.Times;
-import io.causeline.wire.Keys;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.HashMap;
 
-/** How far back a part of the {@link Overdue} gap must reach, given the partitions that it names. */
+/**
+ * How far back a part of the {@link Overdue} gap must reach, given the partitions that it names.
+ */
 final class OverdueStarts {
   private final View view;
   private final Map<Integer, Long> reaches;

@@ -26,6 +26,7 @@ public record Unchecked(
     long judgedThrough,
     boolean hadGap) {
   public Unchecked withoutSuspect() {
-    return new Unchecked(rule, doubt, clock, node, partition, key, null, culprit, judgedThrough, hadGap);
+    return new Unchecked(
+        rule, doubt, clock, node, partition, key, null, culprit, judgedThrough, hadGap);
   }
 }

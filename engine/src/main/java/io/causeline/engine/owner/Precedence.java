@@ -50,7 +50,8 @@ final class Precedence {
         && present - inOrder.get(0).frontier() < LEFT_MICROS_MAX) {
       ready.removeIf(each -> each.frontier() < usual.frontier() - Timing.RETRY);
     }
-    // One that is past the promise holds no other back, and neither do fewer than there are threads.
+    // One that is past the promise holds no other back, and neither do fewer than there are
+    // threads.
     inOrder.removeIf(each -> !ready.contains(each) || present - each.frontier() >= Timing.PROMISE);
     if (inOrder.size() > threads) {
       long last = inOrder.get(threads - 1).nextSlice() + SLICES_APART_MAX;

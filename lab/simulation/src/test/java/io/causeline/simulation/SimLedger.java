@@ -407,7 +407,10 @@ final class SimLedger implements AutoCloseable {
       List<Write> done =
           monitor.writesHang || timeline.now() < stalledUntil
               ? List.of()
-              : writes.stream().filter(write -> !(holdsFindings && write.ofEngine())).filter(write -> write.dueAt() <= timeline.now()).toList();
+              : writes.stream()
+                  .filter(write -> !(holdsFindings && write.ofEngine()))
+                  .filter(write -> write.dueAt() <= timeline.now())
+                  .toList();
       writes.removeAll(done);
       for (Write write : done) {
         write.changeAt().accept(leading.process.clock.known() ? leading.process.clock.now() : 0);

@@ -30,7 +30,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @FieldSource("io.causeline.monitor.sim.Sweep#HARDER")
+  @FieldSource("io.causeline.simulation.Sweep#HARDER")
   void degradesGracefully(Scenario scenario) {
     assertPasses(Math.max(1, SEEDS / Sweep.HARDER_EVERY), seed -> Simulation.run(seed, scenario));
   }

@@ -112,7 +112,8 @@ class OverdueTest {
 
     assertThat(gaps()).containsAll(shown);
     assertThat(gaps().map(it -> it.rules() + " " + show(it.from()) + " " + it.keyRanges()))
-        .containsExactlyInAnyOrder("[brief] 97.5 [0]", "[brief] 117.5 [1]", "[endless] 29.5 [0, 1]");
+        .containsExactlyInAnyOrder(
+            "[brief] 97.5 [0]", "[brief] 117.5 [1]", "[endless] 29.5 [0, 1]");
     assertThat(gaps().map(Gap::incidentOrId).distinct()).hasSize(1);
   }
 
