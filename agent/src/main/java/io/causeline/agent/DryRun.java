@@ -1,7 +1,8 @@
 package io.causeline.agent;
 
-import io.causeline.agent.hooks.AllHooks;
-import io.causeline.agent.hooks.SystemHooks;
+import io.causeline.agent.start.AllHooks;
+import io.causeline.agent.start.ProbeRunner;
+import io.causeline.agent.start.SystemHooks;
 import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;

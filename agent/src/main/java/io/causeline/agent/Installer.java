@@ -1,12 +1,13 @@
 package io.causeline.agent;
 
-import io.causeline.agent.hooks.AllHooks;
+import io.causeline.agent.start.AllHooks;
+import io.causeline.agent.start.StackSites;
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.RunningTests;
 import io.causeline.agent.trace.Sends;
-import io.causeline.agent.trace.StackSites;
-import io.causeline.agent.trace.actors.OpenWrites;
+import io.causeline.agent.trace.actors.RunningTests;
 import io.causeline.agent.trace.core.DeferredRecord;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.OpenWrites;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.weave.SendingCalls;
 import io.causeline.agent.weave.TestRunners;
@@ -62,6 +63,8 @@ public final class Installer {
     Node.recorder().locateWith(new StackSites());
     Node.recorder().findSendsWith(new Sends());
     Node.recorder().findClassesAmong(instrumentation::getAllLoadedClasses);
+    // A hook may fail with no stack left to load the class that it then calls.
+    MethodHandles.lookup().ensureInitialized(Frames.class);
     installed = true;
     try {
       new Weaver(AllHooks.list()).install(instrumentation);
@@ -88,7 +91,7 @@ public final class Installer {
       DeferredRecord.settleAll();
       OpenWrites.declareAtExit();
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     Node.recorder().close();
   }

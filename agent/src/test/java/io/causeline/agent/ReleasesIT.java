@@ -3,7 +3,7 @@ package io.causeline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.causeline.agent.hooks.AllHooks;
+import io.causeline.agent.start.AllHooks;
 import io.causeline.agent.weave.Weaver;
 import java.io.File;
 import java.io.IOException;

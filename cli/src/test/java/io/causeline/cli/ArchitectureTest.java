@@ -30,6 +30,10 @@ class ArchitectureTest {
               file -> !file.contains("test-classes") && !file.contains("io/causeline/agent/"))
           .importPackages("io.causeline");
 
+  /** Read from its files, since the agent must be on no class path. */
+  private static final JavaClasses AGENT =
+      new ClassFileImporter().importPath("../agent/target/classes");
+
   private static final List<String> PRODUCT =
       List.of("wire report rules recorder agent engine replay ledger api monitor cli".split(" "));
 
@@ -46,6 +50,7 @@ class ArchitectureTest {
         "report",
         "rules",
         "recorder",
+        "agent",
         "engine",
         "ledger",
         "api",
@@ -53,11 +58,12 @@ class ArchitectureTest {
         "cli"
       })
   void aModulesPackagesDependOneWay(String module) {
+    JavaClasses classes = module.equals("agent") ? AGENT : CLASSES;
     slices()
         .matching("io.causeline.(**)")
         .should()
         .beFreeOfCycles()
-        .check(CLASSES.that(resideInAnyPackage(modules(module))));
+        .check(classes.that(resideInAnyPackage(modules(module))));
   }
 
   @Test
@@ -98,17 +104,34 @@ class ArchitectureTest {
   void eachPartOfTheEngineUsesOnlyTheStagesBeforeIt(String part, String allowed) {
     noClasses()
         .that()
-        .resideInAnyPackage(engineParts(part))
+        .resideInAnyPackage(parts("engine", part))
         .should()
         .dependOnClassesThat(
             resideInAnyPackage(modules("engine"))
-                .and(resideOutsideOfPackages(engineParts(part + " " + allowed))))
+                .and(resideOutsideOfPackages(parts("engine", part + " " + allowed))))
         .check(CLASSES);
   }
 
-  private static String[] engineParts(String names) {
+  /** What runs on the application's threads knows no hook, and its core knows no library. */
+  @ParameterizedTest(name = "{0} uses none of {1}")
+  @CsvSource({
+    "trace, weave hooks start streams http kafka grpc effects",
+    "trace.core, trace.actors trace.tasks trace.streams trace.services trace.fetched trace.remoting",
+    "weave, hooks start streams http kafka grpc effects"
+  })
+  void eachPartOfTheAgentKeepsToItsBorders(String part, String forbidden) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(parts("agent", part))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(parts("agent", forbidden))
+        .check(AGENT);
+  }
+
+  private static String[] parts(String module, String names) {
     return modules(
-        Stream.of(names.split(" ")).map(name -> "engine." + name).toArray(String[]::new));
+        Stream.of(names.split(" ")).map(name -> module + "." + name).toArray(String[]::new));
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.causeline.agent.effects;
 
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.SetUp;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

@@ -1,8 +1,8 @@
 package io.causeline.agent.effects;
 
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

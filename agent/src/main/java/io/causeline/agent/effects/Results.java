@@ -1,11 +1,11 @@
 package io.causeline.agent.effects;
 
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Folds;
-import io.causeline.agent.trace.tasks.Noted;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.core.Waits;
 import org.jspecify.annotations.Nullable;
 
 /** What one task leaves for another in a library's own object. Whoever reads it is caused by it. */

@@ -2,14 +2,14 @@ package io.causeline.agent.grpc;
 
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
 import io.causeline.agent.trace.services.Library;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

@@ -1,10 +1,10 @@
 package io.causeline.agent.grpc;
 
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
 import java.util.Objects;
 import java.util.Queue;

@@ -7,7 +7,7 @@ import io.causeline.agent.trace.actors.BoundSystem;
 import io.causeline.agent.trace.actors.Deaths;
 import io.causeline.agent.trace.actors.Refusals;
 import io.causeline.agent.trace.actors.Selection;
-import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

@@ -2,10 +2,10 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Systems;
 import io.causeline.agent.trace.actors.EntityStarts;
 import io.causeline.agent.trace.actors.Gossip;
 import io.causeline.agent.trace.actors.HandOffs;
-import io.causeline.agent.trace.actors.Systems;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

@@ -1,8 +1,8 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.actors.Controller;
 import io.causeline.agent.trace.actors.EntityStarts;
+import io.causeline.agent.trace.core.Controller;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

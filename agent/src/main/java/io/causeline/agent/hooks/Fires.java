@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.tasks.JdkFutures;
+import io.causeline.agent.trace.core.JdkFutures;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import org.jspecify.annotations.Nullable;

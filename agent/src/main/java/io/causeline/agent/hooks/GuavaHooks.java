@@ -1,14 +1,15 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.GuavaFutures;
 import io.causeline.agent.trace.tasks.GuestTask;
-import io.causeline.agent.trace.tasks.Noted;
 import io.causeline.agent.trace.tasks.PeriodicRuns;
 import io.causeline.agent.trace.tasks.Tasks;
-import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Guava's futures and executors. All that {@code Futures} derives share one base class. */
 public final class GuavaHooks {
-  private static final String GUAVA = GuavaFutures.PACKAGE;
+  private static final String GUAVA = TaskOrigins.GUAVA;
   private static final String FUTURE = GUAVA + "AbstractFuture";
 
   /** Before Guava 19, a future keeps its listeners in {@link #LISTENERS} instead. */

@@ -3,19 +3,21 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Quiet;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.actors.Absences;
 import io.causeline.agent.trace.actors.Arrivals;
 import io.causeline.agent.trace.actors.Deaths;
-import io.causeline.agent.trace.actors.Ending;
 import io.causeline.agent.trace.actors.EntityStarts;
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.actors.Routing;
-import io.causeline.agent.trace.actors.Spawns;
-import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.Spawns;
+import io.causeline.agent.trace.core.TracedActor;
+import io.causeline.agent.trace.streams.ServedConnection;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -33,12 +35,21 @@ import org.jspecify.annotations.Nullable;
 public final class LifecycleHooks {
   private LifecycleHooks() {}
 
+  /** Notes that the running code spawns the actor with this reference. */
+  private static TracedActor spawn(Object reference) {
+    Frame spawning = Frames.current().top();
+    Absences.spawn(spawning, reference);
+    TracedActor child = new TracedActor(reference, spawning);
+    ServedConnection.noteSpawn(spawning.traced, child);
+    return child;
+  }
+
   /** A top-level actor's cell is made later by its supervisor, so its spawn is noted here. */
   @Hook(in = "actor.RepointableActorRef", method = Hook.CONSTRUCTOR, probed = Probed.CLASSIC)
   public static final class SpawnLater {
     @OnMethodExit
     public static void exit(@This Holder reference) {
-      reference.causelineHold(new TracedActor(reference, Frames.current().top()));
+      reference.causelineHold(spawn(reference));
     }
   }
 
@@ -50,7 +61,7 @@ public final class LifecycleHooks {
       TracedActor traced =
           self instanceof Holder spawned
               ? (TracedActor) Objects.requireNonNull(spawned.causelineHeld())
-              : new TracedActor(self, Frames.current().top());
+              : spawn(self);
       actorCell.causelineHold(traced);
       traced.setParent(tracedActorOf(parent));
       if (Framework.nameOf(parent.getClass()).equals("remote.RemoteActorRef")) {

@@ -1,19 +1,20 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Quiet;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.ActorHolder;
+import io.causeline.agent.trace.actors.Arrivals;
 import io.causeline.agent.trace.actors.DeadLetters;
-import io.causeline.agent.trace.actors.HandlerEvents;
 import io.causeline.agent.trace.actors.Misses;
-import io.causeline.agent.trace.actors.Omissions;
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.HandlerEvents;
 import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.Omissions;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -65,7 +66,7 @@ public final class MessageHooks {
     @OnMethodEnter
     public static @Nullable Object enter(
         @This ActorHolder actorCell, @Argument(0) Parcel envelope) {
-      return actorCell.causelineQuiet() ? null : Lane.receive(actorCell, envelope);
+      return actorCell.causelineQuiet() ? null : Arrivals.receive(actorCell, envelope);
     }
 
     @OnMethodExit(onThrow = true)

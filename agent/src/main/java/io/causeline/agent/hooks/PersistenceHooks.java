@@ -1,17 +1,17 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.CallSites;
-import io.causeline.agent.trace.CallSites.Sited;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.actors.HandlerEvents;
-import io.causeline.agent.trace.actors.Journals;
-import io.causeline.agent.trace.actors.LateWrites;
-import io.causeline.agent.trace.actors.StoreRequests;
 import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.CallSites;
+import io.causeline.agent.trace.core.CallSites.Sited;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.HandlerEvents;
+import io.causeline.agent.trace.core.Journals;
+import io.causeline.agent.trace.core.LateWrites;
 import io.causeline.agent.trace.core.PersistenceLane;
+import io.causeline.agent.trace.core.StoreRequests;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

@@ -1,11 +1,11 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.JdkTasks;
 import io.causeline.agent.trace.tasks.PoolEnds;
-import io.causeline.agent.trace.tasks.Pools;
 import io.causeline.agent.trace.tasks.Tasks;
-import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

@@ -2,8 +2,8 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.actors.Journals;
-import io.causeline.agent.trace.services.Queries;
+import io.causeline.agent.trace.core.Journals;
+import io.causeline.agent.trace.fetched.Queries;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

@@ -1,8 +1,8 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.kafka.QueuedValues;
+import io.causeline.agent.trace.core.OneThread;
+import io.causeline.agent.trace.fetched.QueuedValues;
 import io.causeline.agent.trace.tasks.Discards;
-import io.causeline.agent.trace.tasks.OneThread;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

@@ -1,14 +1,14 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.actors.JournalRoute;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.core.Callback;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Callback;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Noted;
-import io.causeline.agent.trace.tasks.Promises;
-import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.agent.trace.core.JournalRoute;
+import io.causeline.agent.trace.core.Promises;
+import io.causeline.agent.trace.core.SetUp;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

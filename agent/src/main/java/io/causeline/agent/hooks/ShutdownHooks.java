@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.tasks.JvmHooks;
+import io.causeline.agent.trace.core.JvmHooks;
 import io.causeline.agent.trace.tasks.ShutdownTask;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

@@ -1,12 +1,12 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.tasks.JdkFutures;
-import io.causeline.agent.trace.tasks.Outcomes;
+import io.causeline.agent.trace.core.JdkFutures;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.StageCallback;
 import io.causeline.agent.trace.tasks.StageCallback.Binary;
 import io.causeline.agent.trace.tasks.StageCallback.Manner;
 import io.causeline.agent.trace.tasks.StageCallback.Unary;
-import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

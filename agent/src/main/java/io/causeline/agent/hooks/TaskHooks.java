@@ -6,10 +6,10 @@ import io.causeline.agent.trace.core.BareRuns;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Threads;
 import io.causeline.agent.trace.tasks.Parts;
-import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.agent.trace.tasks.Tasks;
-import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -83,7 +83,7 @@ public final class TaskHooks {
   public static final class NewThread {
     @OnMethodExit
     public static void exit(@Argument(0) Object task, @Return Thread thread) {
-      Threads.give(thread, task);
+      Threads.give(thread, task, Tasks.setUp(task));
     }
   }
 

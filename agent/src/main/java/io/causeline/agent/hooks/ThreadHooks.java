@@ -1,7 +1,8 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.tasks.Threads;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.core.Threads;
+import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
@@ -29,7 +30,7 @@ public final class ThreadHooks {
   public static final class EndThread {
     @OnMethodEnter
     public static void enter() {
-      Threads.end();
+      Tasks.endThread();
     }
   }
 
@@ -39,7 +40,7 @@ public final class ThreadHooks {
     @OnMethodExit
     public static void exit() {
       if (Thread.currentThread().getClass().getName().equals(VIRTUAL)) {
-        Threads.end();
+        Tasks.endThread();
       }
     }
   }

@@ -1,11 +1,11 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.actors.ActorHolder;
-import io.causeline.agent.trace.actors.JournalRoute;
 import io.causeline.agent.trace.core.Activation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.JournalRoute;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.tasks.Firing;
 import io.causeline.agent.trace.tasks.Timers;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler, and the actors' timers on top of it. */
 public final class TimerHooks {
-  static final String SCHEDULER = "actor.LightArrayRevolverScheduler";
-  static final String MANUAL_SCHEDULER = "testkit.ExplicitlyTriggeredScheduler";
+  public static final String SCHEDULER = "actor.LightArrayRevolverScheduler";
+  public static final String MANUAL_SCHEDULER = "testkit.ExplicitlyTriggeredScheduler";
   private static final String TIMER = SCHEDULER + "$TaskHolder";
   private static final String CLASSIC_TIMERS = "actor.TimerSchedulerImpl";
   private static final String TYPED_TIMERS = "actor.typed.internal.TimerSchedulerImpl";

@@ -1,10 +1,10 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.core.Promises;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.Parts;
-import io.causeline.agent.trace.tasks.Promises;
 import io.causeline.agent.trace.tasks.Tasks;
-import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;

@@ -1,14 +1,16 @@
 package io.causeline.agent.http;
 
-import io.causeline.agent.streams.StreamActor;
-import io.causeline.agent.streams.StreamPart;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Quiet;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.actors.Quiet;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.services.Library;
+import io.causeline.agent.trace.streams.ResponseBody;
+import io.causeline.agent.trace.streams.ServedConnection;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

@@ -1,6 +1,6 @@
 package io.causeline.agent.http;
 
-import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Listeners;
 import java.lang.reflect.InvocationHandler;
@@ -51,7 +51,7 @@ final class BodySubscriber implements InvocationHandler {
             call.write();
           }
         } catch (Throwable failure) {
-          Node.hookFailed(failure);
+          Frames.hookFailed(failure);
         }
         subscription.cancel();
       }

@@ -1,9 +1,6 @@
 package io.causeline.agent.http;
 
-import io.causeline.agent.hooks.Handles;
 import io.causeline.agent.hooks.Leaves;
-import io.causeline.agent.streams.Interpreter;
-import io.causeline.agent.streams.StreamActor;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
@@ -13,6 +10,10 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Calls;
 import io.causeline.agent.trace.services.Library;
+import io.causeline.agent.trace.streams.HttpConnection;
+import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.ResponseBody;
+import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;

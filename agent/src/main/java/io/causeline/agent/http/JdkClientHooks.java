@@ -1,7 +1,7 @@
 package io.causeline.agent.http;
 
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
@@ -143,7 +143,7 @@ public final class JdkClientHooks {
                 Calls.read(exchanges);
               }
             } catch (Throwable own) {
-              Node.hookFailed(own);
+              Frames.hookFailed(own);
             }
           });
     }

@@ -2,8 +2,8 @@ package io.causeline.agent.http;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
@@ -103,7 +103,7 @@ public final class JdkHttp {
                 ? BODIES.make(library, new BodySubscriber(made, call))
                 : made;
           } catch (Throwable failure) {
-            Node.hookFailed(failure);
+            Frames.hookFailed(failure);
             return made;
           }
         });

@@ -1,7 +1,6 @@
 package io.causeline.agent.http;
 
 import io.causeline.agent.hooks.CallsBack;
-import io.causeline.agent.hooks.Handles;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;

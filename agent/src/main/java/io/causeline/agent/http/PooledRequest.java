@@ -2,17 +2,18 @@ package io.causeline.agent.http;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.MessageClasses;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.StandIns;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
 import io.causeline.agent.trace.services.Listeners;
-import io.causeline.agent.trace.services.Loaders;
 import io.causeline.agent.trace.services.Methods;
 import io.causeline.agent.trace.services.StampHeaders;
+import io.causeline.agent.trace.streams.HttpConnection;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.util.Objects;
@@ -86,7 +87,7 @@ public final class PooledRequest implements InvocationHandler {
         }
       }
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     return Listeners.callBack(call, promise, method, arguments);
   }

@@ -1,21 +1,22 @@
 package io.causeline.agent.http;
 
-import io.causeline.agent.streams.Interpreter;
-import io.causeline.agent.streams.StreamActor;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.MessageClasses;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Listeners;
-import io.causeline.agent.trace.services.Loaders;
 import io.causeline.agent.trace.services.Methods;
 import io.causeline.agent.trace.services.StampHeaders;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.streams.HttpConnection;
+import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.ServedConnection;
+import io.causeline.agent.trace.streams.StreamActor;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +133,7 @@ public final class RequestHandling {
       Object stamped = send(responseIn(result));
       return stamped == null ? result : Methods.call(result, "copy", stamped);
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
       return result;
     }
   }

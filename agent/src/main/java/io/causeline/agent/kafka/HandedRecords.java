@@ -1,7 +1,7 @@
 package io.causeline.agent.kafka;
 
-import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.services.Element;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.fetched.Element;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
@@ -25,7 +25,7 @@ final class HandedRecords extends AbstractList<Object> implements RandomAccess {
     try {
       Element.handOver(record);
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     return record;
   }

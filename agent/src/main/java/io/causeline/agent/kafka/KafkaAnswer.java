@@ -3,6 +3,7 @@ package io.causeline.agent.kafka;
 import io.causeline.agent.kafka.KafkaWrite.Placement;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.fetched.KafkaCodes;
 import io.causeline.agent.trace.services.Library;
 import io.causeline.wire.WriteOutcome;
 import org.jspecify.annotations.Nullable;

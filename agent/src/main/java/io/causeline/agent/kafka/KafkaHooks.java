@@ -3,11 +3,14 @@ package io.causeline.agent.kafka;
 import static io.causeline.agent.trace.services.Library.KAFKA;
 
 import io.causeline.agent.kafka.KafkaProducerState.Callbacks;
-import io.causeline.agent.streams.StreamPart;
-import io.causeline.agent.streams.StreamStage;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.services.Element;
+import io.causeline.agent.trace.fetched.Element;
+import io.causeline.agent.trace.fetched.KafkaPoll;
+import io.causeline.agent.trace.fetched.QueuedValues;
+import io.causeline.agent.trace.streams.FetchedElements;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -348,7 +351,7 @@ public final class KafkaHooks {
   public static final class Emit {
     @OnMethodEnter
     public static void enter(@Argument(0) Object record) {
-      Element.emit(record);
+      FetchedElements.emit(record);
     }
   }
 

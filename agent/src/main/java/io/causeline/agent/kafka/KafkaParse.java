@@ -4,7 +4,8 @@ import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.services.Element;
+import io.causeline.agent.trace.fetched.Element;
+import io.causeline.agent.trace.fetched.KafkaPoll;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.causeline.agent.kafka;
 
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.tasks.Pools;
+import io.causeline.agent.trace.core.Pools;
 import org.jspecify.annotations.Nullable;
 
 /** What a producer's sends share: its open transaction, and the callbacks that a flush awaits. */

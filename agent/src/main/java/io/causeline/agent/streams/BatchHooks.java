@@ -3,9 +3,12 @@ package io.causeline.agent.streams;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.tasks.HandOvers;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.streams.HandOvers;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -55,7 +58,7 @@ public final class BatchHooks {
           stage.enterOnMessage(stamped ? StreamActor.causesOf((Carrier) given) : null);
         }
       } catch (Throwable failure) {
-        Node.hookFailed(failure);
+        Frames.hookFailed(failure);
       }
       return element;
     }
@@ -112,7 +115,7 @@ public final class BatchHooks {
           stage.enterOnDemand();
         }
       } catch (Throwable failure) {
-        Node.hookFailed(failure);
+        Frames.hookFailed(failure);
       }
       return message;
     }

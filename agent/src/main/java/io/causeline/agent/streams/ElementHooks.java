@@ -1,11 +1,17 @@
 package io.causeline.agent.streams;
 
-import io.causeline.agent.http.ResponseBody;
-import io.causeline.agent.streams.StreamPart.Port;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.services.Element;
-import io.causeline.agent.trace.services.Queries;
+import io.causeline.agent.trace.fetched.Queries;
+import io.causeline.agent.trace.streams.BufferedElements;
+import io.causeline.agent.trace.streams.FetchedElements;
+import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.ReadySources;
+import io.causeline.agent.trace.streams.ResponseBody;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamPart.Port;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -135,7 +141,7 @@ public final class ElementHooks {
               ? stage.push(element)
               : (ElementCauses) logic.causelineFollowed();
       if (Queries.areUsed() && element instanceof Holder && !Interpreter.isFetching(outlet)) {
-        causes = Element.push(element, causes);
+        causes = FetchedElements.push(element, causes);
       }
       if (causes != null) {
         var connection = (StreamPart.Connection) connections[inlets + outlet.causelineIndex()];

@@ -1,5 +1,7 @@
 package io.causeline.agent.streams;
 
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

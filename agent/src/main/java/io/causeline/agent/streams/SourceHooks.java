@@ -1,6 +1,9 @@
 package io.causeline.agent.streams;
 
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

@@ -1,13 +1,16 @@
 package io.causeline.agent.streams;
 
 import io.causeline.agent.hooks.Leaves;
-import io.causeline.agent.http.ServedConnection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.actors.Quiet;
+import io.causeline.agent.trace.Quiet;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.HandOvers;
+import io.causeline.agent.trace.streams.HandOvers;
+import io.causeline.agent.trace.streams.ServedConnection;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace;
 
-import io.causeline.agent.trace.services.Loaders;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.causeline.agent.trace;
 
-import io.causeline.agent.trace.actors.FrameworkRole;
-import io.causeline.agent.trace.actors.Omissions;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.base.Direct;
@@ -386,7 +384,7 @@ public final class MessageClasses {
     facts |= Framework.startsWithAny(name, AROUND_WRITES) ? JOURNALS_CODE : 0;
     facts |= common ? COMMON : 0;
     facts |= Unrecorded.OWN_TRAFFIC.has(ancestry) ? PLUMBING : 0;
-    facts |= Omissions.hasOtherSpelling(type) ? OTHER_SPELLING : 0;
+    facts |= Spellings.hasOtherSpelling(type) ? OTHER_SPELLING : 0;
     facts |= name.endsWith("InternalProtocol$JournalResponse") ? JOURNAL_RESPONSE : 0;
     facts |= name.endsWith("InternalProtocol$UpsertSuccess$") ? UPSERTED : 0;
     boolean holds =

@@ -1,11 +1,7 @@
 package io.causeline.agent.trace;
 
-import io.causeline.agent.trace.core.BareRuns;
-import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.Recorder;
-import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.Stable;
-import io.causeline.wire.LossCause;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,25 +43,6 @@ public final class Node {
   public static void unhooked(String reason) {
     blind(reason);
     recorder.connect();
-  }
-
-  /** Called in place of whatever a hook would have thrown. */
-  @DontInline
-  public static void hookFailed(Throwable failure) {
-    try {
-      BareRuns.hinderForGood();
-      String reason = "a hook failed with " + failure.getClass().getName();
-      recorder.loss(LossCause.Kind.HOOK_FAILED, reason);
-      // The hook that failed may be the one that notices an actor system.
-      recorder.connect();
-      Frames.current().top().lose();
-      if (warn(reason)) {
-        failure.printStackTrace();
-      }
-    } catch (Throwable again) {
-      // With the stack or the heap exhausted, no more can be done without harming the application.
-      return;
-    }
   }
 
   /** Prints a line on standard error, unless it has been printed before. */

@@ -7,15 +7,19 @@
  * is what a thread is doing now, and gives its stamp to whatever is sent meanwhile. Hooks nest, so
  * each thread has a stack of {@code Frames}.
  *
+ * <p>This package has the stamps, the added fields, and facts about the framework's classes. Each
+ * of these uses only it and those before:
+ *
  * <ul>
+ *   <li>{@code code}, {@code sharding} and {@code remoting}: whose code a class is, what a shard
+ *       will extract, and stamps between the nodes of a cluster.
  *   <li>{@code core}: frames, and what runs for every message and callback.
- *   <li>{@code actors}: steps, starts, stops, stashes and journals.
- *   <li>{@code tasks}: futures, executors, timers and threads.
- *   <li>{@code remoting}: stamps between the nodes of a cluster.
- *   <li>{@code services}: what all crossings between services share.
+ *   <li>{@code services} and {@code fetched}: crossings between services.
+ *   <li>{@code tasks}, {@code actors} and {@code streams}: executors and timers, actors' arrivals
+ *       and ends, and streams' elements.
  * </ul>
  *
- * <p>Streams, Kafka, HTTP and gRPC each have a package beside this one, with their hooks.
+ * <p>The hooks are in packages beside this one.
  *
  * <p>All of it runs on the application's threads, inside their calls. It is compiled against no
  * framework ({@code Reflect}). It must not change what the application does, let an error of its

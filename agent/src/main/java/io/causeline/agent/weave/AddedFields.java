@@ -2,7 +2,7 @@ package io.causeline.agent.weave;
 
 import static org.objectweb.asm.commons.InstructionAdapter.OBJECT_TYPE;
 
-import io.causeline.agent.trace.tasks.Outcomes;
+import io.causeline.agent.trace.core.Outcomes;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

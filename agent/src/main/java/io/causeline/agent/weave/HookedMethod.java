@@ -3,7 +3,7 @@ package io.causeline.agent.weave;
 import static io.causeline.agent.weave.Bytecode.THROWABLE;
 import static org.objectweb.asm.commons.InstructionAdapter.OBJECT_TYPE;
 
-import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Frames;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -28,10 +28,10 @@ import org.objectweb.asm.tree.VarInsnNode;
  * Weaves one hook into one method.
  *
  * <pre>
- * try { entered = enter(...) } catch (Throwable e) { Node.hookFailed(e) }
+ * try { entered = enter(...) } catch (Throwable e) { Frames.hookFailed(e) }
  * copy the receiver and the arguments that the exit needs, since Scala's tail calls change them
  * the method's own code, in which each return stores its result and jumps to here
- * try { exit(...) } catch (Throwable e) { Node.hookFailed(e) }
+ * try { exit(...) } catch (Throwable e) { Frames.hookFailed(e) }
  * throw what was thrown, or return the result
  * </pre>
  *
@@ -287,7 +287,7 @@ final class HookedMethod {
     code.mark(failed);
     frame(code, locals, THROWABLE.getInternalName());
     String descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, THROWABLE);
-    code.invokestatic(Type.getInternalName(Node.class), "hookFailed", descriptor, false);
+    code.invokestatic(Type.getInternalName(Frames.class), "hookFailed", descriptor, false);
     code.mark(done);
     frame(code, locals);
   }

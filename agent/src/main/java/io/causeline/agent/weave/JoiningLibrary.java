@@ -1,6 +1,5 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.effects.SharedState;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import java.util.List;

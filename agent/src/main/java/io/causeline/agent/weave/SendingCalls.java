@@ -2,7 +2,7 @@ package io.causeline.agent.weave;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.causeline.agent.trace.CallSites;
+import io.causeline.agent.trace.core.CallSites;
 import io.causeline.recorder.base.Sites;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;

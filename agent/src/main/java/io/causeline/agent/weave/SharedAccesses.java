@@ -1,6 +1,5 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.effects.SharedState;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.agent.trace.tasks.Watched;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

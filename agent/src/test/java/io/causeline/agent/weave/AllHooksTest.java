@@ -2,7 +2,7 @@ package io.causeline.agent.weave;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.agent.hooks.AllHooks;
+import io.causeline.agent.start.AllHooks;
 import io.causeline.agent.trace.Framework;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,11 +1,14 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.Address;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.core.TracedActor;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.base.Privileged;
 import java.util.ArrayList;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An instance holds what one handler has learned. Nothing is recorded until it sends or ends,
  * since it may look and then stash its message.
  */
-public final class Absences {
+public final class Absences implements Frame.Findings {
   private static final StackWalker CALLERS =
       Privileged.get(() -> StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE));
 
@@ -29,7 +32,14 @@ public final class Absences {
   private final List<Gone> unrecorded = new ArrayList<>();
   private boolean listedChildren;
 
-  public Absences() {}
+  private Absences() {}
+
+  private static Absences of(Frame frame) {
+    if (frame.absences == null) {
+      frame.absences = new Absences();
+    }
+    return (Absences) frame.absences;
+  }
 
   /** Notes that the running code has asked an actor's context for a child that it lacks. */
   public static void noChild(Object actorCell, String name) {
@@ -65,7 +75,7 @@ public final class Absences {
         && traced == actorCell.causelineHeld()
         && traced.ending != null
         && isApplicationsLook()) {
-      frame.absences().listedChildren = true;
+      of(frame).listedChildren = true;
     } else if (frame.isRecorded()
         && (frame.mode != Frame.Mode.ACTOR || traced != actorCell.causelineHeld())) {
       // Only the actor itself may touch its list of ends.
@@ -76,7 +86,7 @@ public final class Absences {
   }
 
   /** Notes that a spawn has found its name free. The framework never gives one of its own twice. */
-  static void spawn(Frame frame, Object reference) {
+  public static void spawn(Frame frame, Object reference) {
     if (frame.isRecorded()) {
       Object path = Reflect.call(reference, "path");
       String name = (String) Reflect.call(path, "name");
@@ -105,7 +115,7 @@ public final class Absences {
     if (gone == null || !isNews(frame, gone)) {
       return;
     } else if (frame.mode == Frame.Mode.ACTOR) {
-      frame.absences().unrecorded.add(gone);
+      of(frame).unrecorded.add(gone);
     } else {
       frame.untouchedRequest = false;
       frame.open();
@@ -122,6 +132,7 @@ public final class Absences {
   }
 
   /** Records all so far, because the actor is about to send or its step has ended. */
+  @Override
   public void record(Frame frame, TracedActor traced) {
     if (!traced.stopped) {
       if (listedChildren) {

@@ -1,17 +1,22 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.http.ServedConnection;
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
-import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.agent.trace.core.Answers;
+import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.RunsStream;
+import io.causeline.agent.trace.core.StoreRequests;
+import io.causeline.agent.trace.core.TracedActor;
+import io.causeline.agent.trace.core.TracedActor.Role;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
@@ -21,12 +26,19 @@ import java.util.Objects;
 public final class Arrivals {
   private Arrivals() {}
 
-  /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
+  /** Enters an actor to handle an envelope. {@link Lane#leaveActor} ends that. */
   @DontInline
-  public static Frame receive(ActorHolder actorCell, Parcel envelope) {
+  public static Object receive(ActorHolder actorCell, Parcel envelope) {
+    Lane lane = Lane.tryReceive(actorCell, envelope);
+    return lane != null ? lane : receiveInFrame(actorCell, envelope);
+  }
+
+  /** The same by the general path. {@code actorCell} is the framework's own object. */
+  @DontInline
+  public static Frame receiveInFrame(ActorHolder actorCell, Parcel envelope) {
     TracedActor held = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
-    TracedActor traced =
-        Routing.takerOf(ServedConnection.takerOf(held, envelope), envelope.causelineMessage());
+    TracedActor part = held.elements instanceof RunsStream stream ? stream.takerOf(envelope) : held;
+    TracedActor traced = Routing.takerOf(part, envelope.causelineMessage());
     StoreRequests.stampAnswer(traced, envelope);
     Frames stack = Frames.current();
     Frame outer = stack.top();
@@ -40,7 +52,7 @@ public final class Arrivals {
       Stamps.copy(outer, frame);
     }
     if (!traced.recorded) {
-      relay(frame, traced, envelope);
+      Answers.relay(frame, traced, envelope);
       if (traced.quiet) {
         actorCell.causelineQuiet(true);
       }
@@ -69,7 +81,7 @@ public final class Arrivals {
       return frame;
     } else if (!traced.recorded) {
       if (frame.payload == BuiltIn.DEATH_NOTICE) {
-        Ending.noteDeath(frame, traced, actorCell, message);
+        Deaths.keepNotice(frame, traced, actorCell, message);
       } else if (MessageClasses.isStopRequest(message)) {
         Carrier request = (Carrier) message;
         frame.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SIGNAL);
@@ -86,7 +98,7 @@ public final class Arrivals {
         // A parent that is stopping or restarting goes on only when its children have ended.
         frame.activation.follow(frame.record, frame.tick);
       } else {
-        Ending.noteDeath(frame, traced, actorCell, message);
+        Deaths.keepNotice(frame, traced, actorCell, message);
       }
     } else if (MessageClasses.isSupervision(message)) {
       frame.activation.enterBetweenSteps();
@@ -132,20 +144,5 @@ public final class Arrivals {
       frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
       frame.activation.oweStart();
     }
-  }
-
-  public static void relay(Frame frame, TracedActor traced, Parcel envelope) {
-    frame.wrapped = envelope.causelineMessage();
-    if (frame.payload == null) {
-      frame.payload = MessageClasses.unwrap(frame.wrapped);
-    }
-    // A shard hands on what the application's own extractor takes out of the message.
-    boolean extracts =
-        traced.role == Role.SHARD && MessageClasses.kindOf(frame.payload) == Kind.APPLICATION;
-    frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
-    if (traced.doesIo && !traced.started && Answers.registersStream(envelope)) {
-      traced.quiet = true;
-    }
-    Answers.receive(frame, traced, envelope);
   }
 }

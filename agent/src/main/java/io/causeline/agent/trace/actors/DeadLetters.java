@@ -9,6 +9,8 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Activation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.LateWrites;
+import io.causeline.agent.trace.core.Omissions;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.base.ThreadNames;
 import io.causeline.wire.EventKind;

@@ -2,12 +2,15 @@ package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.FrameworkRole;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -96,5 +99,39 @@ public final class Deaths {
             ? Reflect.call(reference, "underlying")
             : reference;
     return holder instanceof Holder held ? held.causelineHeld() : null;
+  }
+
+  /** Keeps the death notice that the frame has in hand, if it is a child's. */
+  static void keepNotice(Frame frame, TracedActor traced, Object actorCell, Object notice) {
+    if (Misses.formerRecipientsOf(traced) != null) {
+      Ending.hearOfEnd(traced);
+    }
+    if (!needsPast(traced) || Stamps.hasNoPast(frame.record, frame.tick)) {
+      return;
+    }
+    Object dead = Reflect.call(notice, "actor");
+    // A notice has no stamp if the actor's node is gone, or has no agent.
+    long record = frame.record == Stamp.NONE ? Stamp.UNKNOWN : frame.record;
+    if (traced.isParentOf(dead)) {
+      Ending.addChild(traced, frame.record, frame.tick);
+    } else if (isRemoteChild(actorCell, dead)) {
+      Ending.addChild(traced, record, frame.tick);
+      String name = (String) Reflect.call(dead, "path", "name");
+      StoppedActors.addRemote(traced.path(), name, record, frame.tick);
+    } else if (Framework.isA(traced.frameworkClass, "routing.RouterActor")) {
+      // A router watches a routee that was added, and drops it as it does a child.
+      Ending.addChild(traced, record, frame.tick);
+    }
+  }
+
+  /** Such a child's path is not below its parent's. */
+  private static boolean isRemoteChild(Object actorCell, Object reference) {
+    return Framework.isA(reference.getClass(), "remote.RemoteActorRef")
+        && reference.equals(
+            Children.actorOf(Children.entry(actorCell, Reflect.call(reference, "path", "name"))));
+  }
+
+  private static boolean needsPast(TracedActor traced) {
+    return traced.recorded || traced.frameworkRole == FrameworkRole.RELAY;
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
@@ -20,7 +21,7 @@ public final class DirectCall extends OwnCarrier implements Parcel {
     Object actorCell = Objects.requireNonNull(Reflect.call(reference, "underlying"));
     DirectCall call = new DirectCall(message);
     Frames.current().top().send(message, call);
-    return Arrivals.receive((ActorHolder) actorCell, call);
+    return Arrivals.receiveInFrame((ActorHolder) actorCell, call);
   }
 
   @Override

@@ -3,14 +3,15 @@ package io.causeline.agent.trace.actors;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.TracedActor.Role;
 import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Folds;
-import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Spawns;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.base.Sites;
 import java.util.HashMap;
@@ -38,17 +39,10 @@ public final class EntityStarts {
     }
   }
 
-  /** Whether this is the frame in which a shard looks for an entity, or starts it. */
-  static boolean isStarting(Frame frame) {
-    return frame.traced != null
-        && frame.traced.role == Role.SHARD
-        && frame.relays == Frame.Relays.NOTHING;
-  }
-
   /** Enters the factory of the entity that the running shard is about to spawn. */
   public static @Nullable Frame beginFactory(String entityId) {
     Frame starting = Frames.current().top();
-    if (!isStarting(starting)) {
+    if (!Spawns.startsEntity(starting)) {
       return null;
     }
     TracedActor shard = Objects.requireNonNull(starting.traced);

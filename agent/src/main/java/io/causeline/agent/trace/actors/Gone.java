@@ -1,10 +1,13 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.Address;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Ending;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.wire.Stamp;
@@ -58,9 +61,7 @@ sealed interface Gone {
   record Children(@Nullable Completion notices) implements Gone {
     @Override
     public void record(Context context, boolean byRelay) {
-      for (Completion notice = notices; notice != null; notice = notice.also) {
-        Node.recorder().gone().foundGone(context, notice.record, notice.tick, byRelay);
-      }
+      Ending.follow(context, notices, byRelay);
     }
   }
 

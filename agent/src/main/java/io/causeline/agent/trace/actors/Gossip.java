@@ -2,6 +2,7 @@ package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frames;
 import java.util.Set;
 

@@ -2,8 +2,10 @@ package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.recorder.BuiltIn;
 
 /**
@@ -13,7 +15,6 @@ import io.causeline.recorder.BuiltIn;
 public final class HandOffs {
   private static final String SHUT_DOWN = "cluster.sharding.ShardRegion$GracefulShutdown$";
   private static final String HAND_OFF = "cluster.sharding.ShardCoordinator$Internal$HandOff";
-  private static final String STOPPER = "cluster.sharding.ShardRegion$HandOffStopper";
 
   private HandOffs() {}
 
@@ -32,13 +33,8 @@ public final class HandOffs {
 
   /** A shard's stopper sends the stop messages as it is set up, so its spawn is their request. */
   static void setUp(Frame frame, TracedActor relay) {
-    if (isStopper(relay)) {
+    if (relay.isStopper()) {
       frame.payload = BuiltIn.REQUEST;
     }
-  }
-
-  /** It lives for one request. Its timer stops the entities that ignore their stop message. */
-  static boolean isStopper(TracedActor relay) {
-    return Framework.nameOf(relay.frameworkClass).equals(STOPPER);
   }
 }

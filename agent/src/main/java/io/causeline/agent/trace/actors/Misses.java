@@ -1,10 +1,13 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

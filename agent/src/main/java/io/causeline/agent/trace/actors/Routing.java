@@ -3,8 +3,10 @@ package io.causeline.agent.trace.actors;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.Routers;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.jit.DontInline;
 import java.util.List;
@@ -13,8 +15,6 @@ import java.util.List;
  * A typed router or topic is transport only while a message passes none of the application's code.
  */
 public final class Routing {
-  private static final String TOPICS = "actor.typed.internal.pubsub.";
-  private static final List<String> ROUTERS = List.of("actor.typed.internal.routing.", TOPICS);
   private static final String FOR_ADAPTER =
       "actor.typed.internal.AdaptWithRegisteredMessageAdapter";
 
@@ -27,25 +27,18 @@ public final class Routing {
           "actor.typed.internal.WithMdcBehaviorInterceptor",
           "actor.typed.internal.adapter.GuardianStopInterceptor");
 
-  private static final ClassFacts<Boolean> ROUTES =
-      ClassFacts.from(type -> Framework.startsWithAny(Framework.nameOf(type), ROUTERS));
-
   // For behaviors and interceptors, which a typed actor makes anew for each message.
   private static final int A_ROUTER = 1;
   private static final int IS_PASSIVE = 2;
   private static final ClassBits TRAITS =
       ClassFacts.bits(
           type ->
-              (routes(type) ? A_ROUTER : 0)
+              (Routers.routes(type) ? A_ROUTER : 0)
                   | (PASSIVE.stream().anyMatch(name -> Framework.isA(type, name))
                       ? IS_PASSIVE
                       : 0));
 
   private Routing() {}
-
-  static boolean routes(Class<?> behavior) {
-    return ROUTES.get(behavior);
-  }
 
   /** Notes a behavior object that the running actor has made. */
   @DontInline
@@ -65,7 +58,7 @@ public final class Routing {
     }
     actor.intercepted = true;
     actor.router = null;
-    if (!actor.recorded && actor.typed && routes(actor.frameworkClass)) {
+    if (!actor.recorded && actor.typed && Routers.routes(actor.frameworkClass)) {
       actor.becomeApplications(interceptor.getClass());
       Arrivals.identified(Frames.current().top(), actor);
     }
@@ -81,7 +74,7 @@ public final class Routing {
   private static boolean isAdapted(TracedActor router, Object message) {
     return MessageClasses.kindOf(message) == MessageClasses.Kind.ADAPTER
         || (Framework.nameOf(message.getClass()).equals(FOR_ADAPTER)
-            && (!Framework.nameOf(router.frameworkClass).startsWith(TOPICS)
+            && (!Routers.isTopic(router.frameworkClass)
                 || MessageClasses.isApplications(MessageClasses.unwrap(message))));
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.Address;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;

@@ -1,8 +1,10 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.Address;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,12 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.Watched;
+import io.causeline.agent.trace.Stashed;
 import io.causeline.agent.trace.core.Activation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.TracedActor;
+import io.causeline.agent.trace.tasks.Watched;
 import java.util.function.Function;
 
 /** What becomes of the messages that a typed actor unstashes. */

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A path with all its names. The monitors need it for what an {@link Address} cannot find: the ends
+ * A path with all its names. The monitors need it for what an {@code Address} cannot find: the ends
  * below a wildcard, and those in an earlier actor system at the same host and port.
  *
  * @param root the root of its actor system's paths

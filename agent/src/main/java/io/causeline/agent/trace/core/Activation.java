@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
@@ -10,15 +9,8 @@ import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.HandlerEvents;
-import io.causeline.agent.trace.actors.JournalPlace;
-import io.causeline.agent.trace.actors.Journals;
-import io.causeline.agent.trace.actors.LateWrites;
-import io.causeline.agent.trace.actors.Omissions;
-import io.causeline.agent.trace.actors.Stashed;
-import io.causeline.agent.trace.actors.StoreRequests;
-import io.causeline.agent.trace.actors.Systems;
-import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.Stashed;
+import io.causeline.agent.trace.Systems;
 import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.recorder.BuiltIn;

@@ -1,9 +1,7 @@
 package io.causeline.agent.trace.core;
 
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.SetUp;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.Visit;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;

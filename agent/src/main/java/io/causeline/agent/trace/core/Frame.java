@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -10,15 +9,6 @@ import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.Absences;
-import io.causeline.agent.trace.actors.Answers;
-import io.causeline.agent.trace.actors.Misses;
-import io.causeline.agent.trace.actors.Omissions;
-import io.causeline.agent.trace.actors.StashReads;
-import io.causeline.agent.trace.actors.TracedActor;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.OneThread;
-import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
@@ -59,6 +49,13 @@ public final class Frame extends OwnCarrier {
     ANY
   }
 
+  /**
+   * What an actor has learned by looking. It is recorded when the actor sends, or its step ends.
+   */
+  public interface Findings {
+    void record(Frame frame, TracedActor traced);
+  }
+
   /** The log's other messages only start its loggers. */
   private static final ClassFacts<Boolean> LOG_LINES =
       ClassFacts.from(type -> Framework.isA(type, "event.Logging$LogEvent"));
@@ -79,7 +76,7 @@ public final class Frame extends OwnCarrier {
   /** The message that a relay has in hand, in its wrappers. Mostly it passes just that on. */
   public @Nullable Object wrapped;
 
-  /** What the message in hand has last passed, in case it is lost there; see {@link Misses}. */
+  /** What the message in hand has last passed, in case it is lost there; see {@code Misses}. */
   public @Nullable Object via;
 
   /** The end of a periodic task's earlier run, until this one's first record has named it. */
@@ -119,7 +116,9 @@ public final class Frame extends OwnCarrier {
   private @Nullable ActorState standIn;
 
   private @Nullable StashReads stashReads;
-  private @Nullable Absences absences;
+
+  /** The actors that the running one has found gone. */
+  public @Nullable Findings absences;
 
   private @Nullable Doubts doubts;
 
@@ -439,13 +438,6 @@ public final class Frame extends OwnCarrier {
       stashReads = new StashReads(this);
     }
     return stashReads;
-  }
-
-  public Absences absences() {
-    if (absences == null) {
-      absences = new Absences();
-    }
-    return absences;
   }
 
   @ForceInline

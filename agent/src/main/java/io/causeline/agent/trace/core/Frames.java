@@ -2,18 +2,13 @@ package io.causeline.agent.trace.core;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.services.Queries;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Discards;
-import io.causeline.agent.trace.tasks.Employer;
-import io.causeline.agent.trace.tasks.OneThread;
-import io.causeline.agent.trace.tasks.Pools;
-import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.recorder.base.Direct;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -46,10 +41,11 @@ public final class Frames extends PersistenceLane {
       Thread.currentThread() instanceof ForkJoinWorkerThread worker
           && Framework.owns(worker.getPool().getClass());
 
-  /** How many of the thread's calls account for what leaves a queue; see {@link Discards}. */
+  /** How many of the thread's calls account for what leaves a queue; see {@code Discards}. */
   public int accounting;
 
-  public Queries.@Nullable Original lookedAt;
+  /** The event or envelope of a journal's query that the thread has looked at last. */
+  public @Nullable Object lookedAt;
 
   private Frame[] frames = {new Frame(this, 0)};
 
@@ -154,6 +150,25 @@ public final class Frames extends PersistenceLane {
     }
     if (listed() != null) {
       BY_THREAD[placeOf(Direct.threadId())] = null;
+    }
+  }
+
+  /** Called in place of whatever a hook would have thrown. */
+  @DontInline
+  public static void hookFailed(Throwable failure) {
+    try {
+      BareRuns.hinderForGood();
+      String reason = "a hook failed with " + failure.getClass().getName();
+      Node.recorder().loss(LossCause.Kind.HOOK_FAILED, reason);
+      // The hook that failed may be the one that notices an actor system.
+      Node.recorder().connect();
+      current().top().lose();
+      if (Node.warn(reason)) {
+        failure.printStackTrace();
+      }
+    } catch (Throwable again) {
+      // With the stack or the heap exhausted, no more can be done without harming the application.
+      return;
     }
   }
 

@@ -2,21 +2,16 @@ package io.causeline.agent.trace.core;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.agent.trace.CallSites;
+import io.causeline.agent.trace.ActorHolder;
+import io.causeline.agent.trace.FrameworkRole;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.ActorHolder;
-import io.causeline.agent.trace.actors.Arrivals;
-import io.causeline.agent.trace.actors.Controller;
-import io.causeline.agent.trace.actors.FrameworkRole;
-import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frame.Relays;
-import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.EventWriter;
@@ -111,9 +106,9 @@ public abstract class Lane extends OpenStep {
 
   abstract boolean isIdle();
 
-  /** Enters an actor to handle an envelope. {@link #leaveActor} ends that. */
-  @DontInline
-  public static Object receive(ActorHolder actorCell, Parcel in) {
+  /** Enters an actor to handle an envelope, or returns null if that takes a real frame. */
+  @ForceInline
+  public static @Nullable Lane tryReceive(ActorHolder actorCell, Parcel in) {
     Lane lane = forHook();
     TracedActor actor = (TracedActor) requireNonNull(actorCell.causelineHeld());
     int as =
@@ -121,7 +116,7 @@ public abstract class Lane extends OpenStep {
             ? RELAY
             : lane.beginTurn(actor, in);
     if (as == 0) {
-      return Arrivals.receive(actorCell, in);
+      return null;
     }
     lane.traced = actor;
     lane.envelope = in;
@@ -622,7 +617,7 @@ public abstract class Lane extends OpenStep {
       frame.causelineCarry(in.causelineRecord(), in.causelineTick(), in.causelinePayload());
       if ((state & RELAY) != 0) {
         frame.swapTurn(turn);
-        Arrivals.relay(frame, actor(), in);
+        Answers.relay(frame, actor(), in);
       } else {
         buildActorsFrame(frame, in.causelineMessage());
       }

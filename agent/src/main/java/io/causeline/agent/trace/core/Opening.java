@@ -2,9 +2,6 @@ package io.causeline.agent.trace.core;
 
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.Journals;
-import io.causeline.agent.trace.actors.Spawns;
-import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.HeldRecord;
 import io.causeline.recorder.jit.ForceInline;

@@ -3,8 +3,6 @@ package io.causeline.agent.trace.core;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.actors.LateWrites;
-import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.recorder.JournalState;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Mark;

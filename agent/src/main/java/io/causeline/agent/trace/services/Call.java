@@ -2,11 +2,11 @@ package io.causeline.agent.trace.services;
 
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
-import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.tasks.Waits;
+import io.causeline.agent.trace.core.TracedActor;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.CallStamps;
 import io.causeline.recorder.CallStamps.Stamped;

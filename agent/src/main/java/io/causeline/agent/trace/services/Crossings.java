@@ -57,12 +57,12 @@ public final class Crossings {
    *
    * @param read gives the read with its age at the time of the record
    */
-  static void readAgain(Frame frame, Supplier<Read> read) {
+  public static void readAgain(Frame frame, Supplier<Read> read) {
     look(frame, () -> Node.recorder().crossings().readAgain(frame.context, read.get()));
   }
 
   /** Records a read. A handler may look and then stash its message, so this settles no step. */
-  static void look(Frame frame, Runnable record) {
+  public static void look(Frame frame, Runnable record) {
     frame.untouchedRequest = false;
     if (!frame.activation.postpone(record)) {
       frame.open();

@@ -1,9 +1,10 @@
 package io.causeline.agent.trace.services;
 
 import io.causeline.agent.trace.ClassFacts;
-import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.StandIns;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -46,7 +47,7 @@ public final class Listeners {
     try {
       frame = call.beginCallback(true);
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     try {
       return forward(listener, method, arguments);
@@ -54,7 +55,7 @@ public final class Listeners {
       try {
         call.endCallback(frame);
       } catch (Throwable failure) {
-        Node.hookFailed(failure);
+        Frames.hookFailed(failure);
       }
     }
   }

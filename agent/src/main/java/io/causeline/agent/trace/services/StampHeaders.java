@@ -4,6 +4,7 @@ import static io.causeline.recorder.CallStamps.HEADER;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.Reflect;
 import java.util.Optional;
 import java.util.function.BiPredicate;

@@ -3,8 +3,7 @@
  * Crossings} records each end as a write or a read, within what the thread is doing.
  *
  * <p>Nothing is added to a Kafka record or a journal's event. Both ends record its position ({@code
- * KafkaWrite}, {@code KafkaPoll}, {@code Queries}), and the monitors join them. A fetched {@code
- * Element} counts as read only when the application is handed it.
+ * KafkaWrite}, {@code KafkaPoll}, {@code Queries}), and the monitors join them.
  *
  * <p>A {@code Call} to a listed host carries a signed stamp ({@code StampHeaders}). Any other is
  * only an exit and an entrance, which makes the order across it unknown.

@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.actors.JournalRoute;
-import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.JournalRoute;
 import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.ObservableChange;
+import io.causeline.agent.trace.core.Threads;
+import io.causeline.agent.trace.core.TracedActor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
@@ -223,7 +224,7 @@ public final class Breaker {
         notes.opened.foldIfOver(0);
       }
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     return counted ? count : closed.incrementAndGet();
   }
@@ -250,7 +251,7 @@ public final class Breaker {
         notes.tell(REFUSAL);
       }
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     return asked ? granted : halfOpen.compareAndSet(expected, next);
   }

@@ -1,10 +1,9 @@
 package io.causeline.agent.trace.tasks;
 
 import edu.umd.cs.findbugs.annotations.SuppressFBWarnings;
-import io.causeline.agent.kafka.QueuedValues;
 import io.causeline.agent.trace.IdentityTable;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.fetched.QueuedValues;
 import java.lang.ref.WeakReference;
 import java.util.AbstractCollection;
 import java.util.Collection;
@@ -63,7 +62,7 @@ public final class Discards {
         removed(queue, task);
         QueuedValues.taken(queue, task);
       } catch (Throwable failure) {
-        Node.hookFailed(failure);
+        Frames.hookFailed(failure);
       }
       return changed;
     }

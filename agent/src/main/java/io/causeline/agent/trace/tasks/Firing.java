@@ -2,11 +2,11 @@ package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.StandIns;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.base.ClassBits;
 import java.lang.reflect.InvocationHandler;
@@ -76,7 +76,7 @@ public final class Firing implements Runnable {
     try {
       frame = begin();
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     try {
       task.run();
@@ -84,7 +84,7 @@ public final class Firing implements Runnable {
       try {
         end(frame);
       } catch (Throwable failure) {
-        Node.hookFailed(failure);
+        Frames.hookFailed(failure);
       }
     }
   }

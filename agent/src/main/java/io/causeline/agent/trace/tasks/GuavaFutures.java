@@ -2,9 +2,17 @@ package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.code.TaskOrigins;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.OwnFutures;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.base.Privileged;
 import io.causeline.recorder.base.ThreadNames;
@@ -19,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Guava's futures, which gRPC's stubs return. A listener is a continuation, and get is a wait. */
 public final class GuavaFutures {
-  public static final String PACKAGE = "com.google.common.util.concurrent.";
 
   /** A loader such as {@code future::get} is the application's, and has only a hidden frame. */
   private static final StackWalker CALLERS =
@@ -27,7 +34,7 @@ public final class GuavaFutures {
 
   /** What lies on the stack between a hook and the code that uses a future. */
   private static final List<String> PLUMBING =
-      List.of("io.causeline.agent.", "java.lang.invoke.", PACKAGE);
+      List.of("io.causeline.agent.", "java.lang.invoke.", TaskOrigins.GUAVA);
 
   /** The note of a future that was told to take another's result. */
   private record Delegation(Noted future, @Nullable Completion told, Noted source) {}
@@ -215,7 +222,7 @@ public final class GuavaFutures {
   }
 
   private static boolean isBornComplete(Object future) {
-    return future.getClass().getName().startsWith(PACKAGE + "ImmediateFuture");
+    return future.getClass().getName().startsWith(TaskOrigins.GUAVA + "ImmediateFuture");
   }
 
   private static void goOnFor(@Nullable Completion sends) {

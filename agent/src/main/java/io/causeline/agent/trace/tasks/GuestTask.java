@@ -3,6 +3,7 @@ package io.causeline.agent.trace.tasks;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.SetUp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

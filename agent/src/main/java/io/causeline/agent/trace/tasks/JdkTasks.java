@@ -1,8 +1,13 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.OneThread;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +18,7 @@ public final class JdkTasks {
   private JdkTasks() {}
 
   public static void schedule(Object timerTask) {
-    if (Tasks.isApplicationsCode(timerTask.getClass())) {
+    if (TaskOrigins.isApplicationsCode(timerTask.getClass())) {
       give(timerTask, BuiltIn.TIMER);
     }
   }
@@ -36,7 +41,7 @@ public final class JdkTasks {
 
   /** Tasks with no set-up are the thread's own: each follows the last, as runs of one task do. */
   public static void beginOnTimer(Object task, boolean periodic) {
-    OneThread timer = Tasks.isApplicationsCode(task.getClass()) ? OneThread.ofTimer() : null;
+    OneThread timer = TaskOrigins.isApplicationsCode(task.getClass()) ? OneThread.ofTimer() : null;
     Frames.current().oneThread = timer;
     if (begin(task) == null) {
       Frame root = Frame.beginRoot(Thread.currentThread().getName());

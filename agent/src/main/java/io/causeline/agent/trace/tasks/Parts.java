@@ -1,8 +1,10 @@
 package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.IdentityTable;
-import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.Waits;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ public final class Parts {
         Waits.follow(Frames.current().top(), ends);
       }
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     return pending;
   }
@@ -46,7 +48,7 @@ public final class Parts {
         try {
           end(whole);
         } catch (Throwable failure) {
-          Node.hookFailed(failure);
+          Frames.hookFailed(failure);
         }
         throw thrown;
       }

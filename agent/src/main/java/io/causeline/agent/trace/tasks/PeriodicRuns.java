@@ -1,9 +1,11 @@
 package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.IdentityTable;
-import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.TracedActor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

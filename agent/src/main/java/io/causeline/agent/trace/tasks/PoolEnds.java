@@ -2,9 +2,12 @@ package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.SetUp;
 import io.causeline.wire.Stamp;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package io.causeline.agent.trace.tasks;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.SetUp;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.LossCause;
 import java.lang.ref.WeakReference;

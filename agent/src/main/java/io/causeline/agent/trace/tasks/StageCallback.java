@@ -1,8 +1,11 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.JdkFutures;
+import io.causeline.agent.trace.core.SetUp;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -142,7 +145,7 @@ public abstract class StageCallback {
       }
       return frame;
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
       return null;
     }
   }
@@ -167,7 +170,7 @@ public abstract class StageCallback {
         Continuation.endCallback(frame);
       }
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
   }
 

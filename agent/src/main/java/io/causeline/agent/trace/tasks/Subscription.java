@@ -1,10 +1,12 @@
 package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -62,7 +64,7 @@ public final class Subscription {
       Subscription subscription = of((Holder) buffer);
       follow(subscription.begin(item.submitted), subscription.takeRequest());
     } catch (Throwable failure) {
-      Node.hookFailed(failure);
+      Frames.hookFailed(failure);
     }
     return item.value;
   }

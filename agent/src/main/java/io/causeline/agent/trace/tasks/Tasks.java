@@ -1,17 +1,26 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Adapter;
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.actors.Authors;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.code.LibraryTasks;
+import io.causeline.agent.trace.code.TaskOrigins;
+import io.causeline.agent.trace.code.TaskOrigins.Origin;
 import io.causeline.agent.trace.core.BareRuns;
+import io.causeline.agent.trace.core.Callback;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Employer;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.JvmHooks;
+import io.causeline.agent.trace.core.OneThread;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
-import java.util.List;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
@@ -25,32 +34,8 @@ import org.jspecify.annotations.Nullable;
  * so these are never wrapped: the set-up waits in the task, or else in a table.
  */
 public final class Tasks {
-  /** Tasks that are a library's own, or that run a continuation which is set up already. */
-  private static final List<String> LIBRARIES =
-      List.of(
-          "java.util.concurrent.CompletableFuture$",
-          "java.util.concurrent.ThreadPerTaskExecutor$TaskRunner",
-          "java.lang.",
-          "jdk.",
-          "sun.",
-          "scala.concurrent.",
-          "org.apache.pekko.dispatch.",
-          "akka.dispatch.",
-          "io.causeline.agent.",
-          "io.aeron.",
-          "io.grpc.internal.",
-          "io.grpc.netty.",
-          "io.grpc.okhttp.",
-          "io.netty.",
-          "play.shaded.ahc.",
-          "org.agrona.",
-          "org.apache.kafka.",
-          "org.eclipse.jetty.");
 
-  /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
-  static final long BY_A_LIBRARY = -1;
-
-  /** The same for a mailbox in a dispatcher's own pool. */
+  /** In place of a maker, for a mailbox in a dispatcher's own pool. */
   private static final long OF_A_DISPATCHER = -2;
 
   /** What {@link #beginForked} gives for one of the {@link BareRuns}. */
@@ -58,21 +43,6 @@ public final class Tasks {
 
   /** In place of a set-up, for a task that was forked by a giver with no past. */
   private static final Object BY_A_ROOT = new Object();
-
-  private enum Origin {
-    LIBRARY,
-    MAILBOX,
-    APPLICATION,
-    /** It is whose the task inside it is. */
-    ADAPTER,
-    /** It is the application's if it holds a function of the application's. */
-    FRAMEWORK
-  }
-
-  private static final Origin[] ORIGINS = Origin.values();
-
-  @SuppressWarnings("EnumOrdinal")
-  private static final ClassBits ORIGIN_NUMBERS = ClassFacts.bits(type -> originOf(type).ordinal());
 
   private Tasks() {}
 
@@ -85,7 +55,7 @@ public final class Tasks {
   /** Notes that a task is given to a thread pool. */
   @DontInline
   public static void give(Object pool, Object task) {
-    if (!isLibrarys(task)) {
+    if (!TaskOrigins.isLibrarys(task)) {
       giveOther(pool, task);
     }
   }
@@ -95,7 +65,7 @@ public final class Tasks {
     SetUp setUp = setUp(task);
     if (setUp == null) {
       // Noted too, to tell it from a task that reaches the pool's queue unseen.
-      if (isApplications(task) && !(task instanceof ScheduledFuture)) {
+      if (TaskOrigins.isApplications(task) && !(task instanceof ScheduledFuture)) {
         QueuedRuns.add(pool, task, null);
       }
     } else if (task instanceof FutureTask<?> future) {
@@ -108,7 +78,7 @@ public final class Tasks {
   /** Notes that a thread pool has refused a task. */
   public static void refuse(Object pool, Object task) {
     // A future keeps its own giver.
-    if (isApplications(task) && !(Outcomes.get(task) instanceof SetUp)) {
+    if (TaskOrigins.isApplications(task) && !(Outcomes.get(task) instanceof SetUp)) {
       QueuedRuns.refuse(pool, task);
     }
   }
@@ -119,7 +89,7 @@ public final class Tasks {
       if (!future.isDone()) {
         Outcomes.noted(future).causelineSwap(setUp, SetUp.unknownUntilItRuns());
       }
-    } else if (isApplications(task)) {
+    } else if (TaskOrigins.isApplications(task)) {
       QueuedRuns.discard(pool, task);
     }
   }
@@ -134,12 +104,12 @@ public final class Tasks {
         return note instanceof SetUp setUp ? setUp : null;
       }
     }
-    return isApplications(task) ? QueuedRuns.take(pool, task) : null;
+    return TaskOrigins.isApplications(task) ? QueuedRuns.take(pool, task) : null;
   }
 
   /** Begins a thread pool's next task, which lasts until {@link #awaitPooled}. */
   public static void beginPooled(Object pool, Object task) {
-    if (originOfTask(task) == Origin.MAILBOX) {
+    if (TaskOrigins.originOfTask(task) == Origin.MAILBOX) {
       // An actor's steps are no tasks.
       Frames.withLane().followsCallback = false;
     } else {
@@ -187,21 +157,21 @@ public final class Tasks {
 
   @ForceInline
   private static boolean isForkedByALibrary(Object task) {
-    return task instanceof Noted noted && noted.causelineMaker() <= BY_A_LIBRARY;
+    return task instanceof Noted noted && noted.causelineMaker() <= Noted.BY_A_LIBRARY;
   }
 
   @DontInline
   private static void forkAnew(@Nullable Object pool, Object task) {
-    Origin origin = originOfTask(task);
+    Origin origin = TaskOrigins.originOfTask(task);
     Object given = origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task;
-    if (isApplications(given)) {
+    if (TaskOrigins.isApplications(given)) {
       Waits.made(task);
       SetUp setUp = orUnknown(SetUp.unlessPastless(BuiltIn.TASK), given);
       Outcomes.noted(task).causelineNote(setUp == null ? BY_A_ROOT : setUp);
     } else if (task instanceof Noted noted) {
       boolean dispatched =
           origin == Origin.MAILBOX && pool != null && Framework.owns(pool.getClass());
-      noted.causelineMadeBy(dispatched ? OF_A_DISPATCHER : BY_A_LIBRARY);
+      noted.causelineMadeBy(dispatched ? OF_A_DISPATCHER : Noted.BY_A_LIBRARY);
     }
   }
 
@@ -284,6 +254,19 @@ public final class Tasks {
     }
   }
 
+  /** Notes the end of the running thread, for whoever joins it. */
+  public static void endThread() {
+    try {
+      Thread thread = Thread.currentThread();
+      complete(thread, null);
+      if (!thread.isDaemon() && Outcomes.get(thread) instanceof Completion sends) {
+        JvmHooks.noteEnd(sends);
+      }
+    } finally {
+      Frames.unlist();
+    }
+  }
+
   /** Notes that the running code offers a result, of which only the first counts. */
   public static void completeFirst(Object holder) {
     Completion own = Completion.send(Frames.current().top(), null);
@@ -308,12 +291,12 @@ public final class Tasks {
 
   /** Null if the task is a library's own, or its giver has no past. */
   public static @Nullable SetUp setUp(Object task) {
-    return isLibrarys(task) ? null : setUpOther(task);
+    return TaskOrigins.isLibrarys(task) ? null : setUpOther(task);
   }
 
   @DontInline
   private static @Nullable SetUp setUpOther(Object task) {
-    boolean mayHavePast = !Frames.isThreadIdle() && isApplications(task);
+    boolean mayHavePast = !Frames.isThreadIdle() && TaskOrigins.isApplications(task);
     return orUnknown(mayHavePast ? SetUp.unlessPastless(BuiltIn.TASK) : null, task);
   }
 
@@ -324,45 +307,6 @@ public final class Tasks {
 
   /** Whether the task is of a class that the application may look for, and no wrapper. */
   static boolean isApplicationsOwn(Object task) {
-    return originOfTask(task) == Origin.APPLICATION && !Firing.isDisguised(task);
-  }
-
-  /** Whether this class is neither the platform's, the framework's, nor a known library's. */
-  static boolean isApplicationsCode(Class<?> type) {
-    return originOf(type) == Origin.APPLICATION && !Framework.isPlatform(type.getName());
-  }
-
-  private static boolean isApplications(Object task) {
-    Origin origin = originOfTask(task);
-    return origin == Origin.APPLICATION
-        || origin == Origin.ADAPTER
-        || (origin == Origin.FRAMEWORK && Authors.isApplication(task));
-  }
-
-  @DontInline
-  private static boolean isLibrarys(Object task) {
-    Origin origin = originOfTask(task);
-    return origin == Origin.LIBRARY || origin == Origin.MAILBOX;
-  }
-
-  private static Origin originOfTask(Object task) {
-    return ORIGINS[ORIGIN_NUMBERS.of(task)];
-  }
-
-  /** The JDK puts its proxies, for handlers and for method handles, in modules of no layer. */
-  static boolean isProxy(Class<?> type) {
-    return type.getModule().isNamed() && type.getModule().getLayer() == null;
-  }
-
-  private static Origin originOf(Class<?> type) {
-    // A thread that is given as a task is the application's way to hold one, and so is a proxy.
-    if (type != Thread.class
-        && !isProxy(type)
-        && Framework.startsWithAny(type.getName(), LIBRARIES)) {
-      return Framework.isA(type, "dispatch.Mailbox") ? Origin.MAILBOX : Origin.LIBRARY;
-    } else if (Adapter.class.isAssignableFrom(type)) {
-      return Origin.ADAPTER;
-    }
-    return Framework.owns(type) ? Origin.FRAMEWORK : Origin.APPLICATION;
+    return TaskOrigins.originOfTask(task) == Origin.APPLICATION && !Firing.isDisguised(task);
   }
 }

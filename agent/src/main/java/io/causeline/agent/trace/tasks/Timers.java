@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.LossCause;
 import java.util.concurrent.ForkJoinPool;

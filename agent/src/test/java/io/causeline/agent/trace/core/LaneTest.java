@@ -2,19 +2,14 @@ package io.causeline.agent.trace.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.ActorHolder;
 import io.causeline.agent.trace.actors.Arrivals;
-import io.causeline.agent.trace.actors.HandlerEvents;
-import io.causeline.agent.trace.actors.JournalPlace;
-import io.causeline.agent.trace.actors.Journals;
-import io.causeline.agent.trace.actors.TracedActor;
-import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.wire.CapturePlan;
@@ -204,7 +199,7 @@ class LaneTest {
     }
 
     private void receive(Actor actor, Envelope in) {
-      Object frame = usesLane() ? Lane.receive(actor, in) : Arrivals.receive(actor, in);
+      Object frame = usesLane() ? Arrivals.receive(actor, in) : Arrivals.receiveInFrame(actor, in);
       if (tracedActorOf(actor).journal != null) {
         persist(in);
       } else if (in.message instanceof AdaptMessage) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
-import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.actors.Arrivals;
 import io.causeline.agent.trace.core.LaneTest.Actor;
 import io.causeline.agent.trace.core.LaneTest.Envelope;
 import io.causeline.agent.trace.core.LaneTest.Load;
@@ -36,7 +36,7 @@ class OpeningTest {
     Envelope letter = new Envelope(new Load(1));
     letter.causelineCarry(Stamp.NONE, Stamps.NO_PAST, letter.causelineMessage());
 
-    Object handling = Lane.receive(stasher, letter);
+    Object handling = Arrivals.receive(stasher, letter);
     try {
       node.kill();
       node.finishKilled();

@@ -1,0 +1,130 @@
+package io.causeline.agent.trace.code;
+
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.fields.StoredField;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/**
+ * Tells an unknown library's wrapper from its loop. A wrapper holds the application's task, and so
+ * works for its giver. Any other task of a library's may take its work from anybody.
+ */
+public final class LibraryTasks {
+  /** Whose work a task does. */
+  public enum Work {
+    GIVERS,
+    /** Perhaps somebody else's. */
+    ANYBODYS,
+    /** That which was given to an executor with a queue of its own, where no hook has seen it. */
+    QUEUED_UNSEEN
+  }
+
+  private static final int DEPTH_MAX = 8;
+
+  /**
+   * What a task's class shows.
+   *
+   * @param inner the fields that can hold another task
+   * @param fixed the final fields that can hold a future
+   */
+  private record Layout(
+      boolean isKnown, boolean isOfExecutor, List<StoredField> inner, List<StoredField> fixed) {}
+
+  private static final ClassFacts<Layout> LAYOUTS = ClassFacts.from(LibraryTasks::layoutOf);
+
+  private LibraryTasks() {}
+
+  /** Call it before the task runs: a loop may hold the task that it is running. */
+  public static Work workOf(Object task) {
+    return workOf(task, DEPTH_MAX);
+  }
+
+  private static Work workOf(Object task, int depthLeft) {
+    Layout layout = LAYOUTS.get(task.getClass());
+    if (!layout.isKnown && OwnCode.isNamedBy(task.getClass())) {
+      return Work.GIVERS;
+    }
+    Work found =
+        layout.isKnown ? Work.GIVERS : layout.isOfExecutor ? Work.QUEUED_UNSEEN : Work.ANYBODYS;
+    for (int at = 0; depthLeft > 0 && at < layout.inner.size(); at++) {
+      Object inner = layout.inner.get(at).in(task);
+      if (inner != null) {
+        found = workOf(inner, depthLeft - 1);
+        if (found == Work.GIVERS) {
+          break;
+        }
+        // Tasks that hold each other must not be searched over and over.
+        depthLeft /= 2;
+      }
+    }
+    return found;
+  }
+
+  /** Whether the task is this future, or has held it since it was made. */
+  public static boolean wasMadeWith(Object task, Object future) {
+    Object layer = task;
+    for (int left = DEPTH_MAX; left > 0 && layer != null && layer != future; left--) {
+      Layout layout = LAYOUTS.get(layer.getClass());
+      for (StoredField field : layout.fixed) {
+        if (field.in(layer) == future) {
+          return true;
+        }
+      }
+      // A library's loop may hold the job that it is running.
+      layer = layout.isKnown && !layout.inner.isEmpty() ? layout.inner.get(0).in(layer) : null;
+    }
+    return layer == future;
+  }
+
+  public static boolean runsUnseenQueue(Object task) {
+    return LAYOUTS.get(task.getClass()).isOfExecutor && workOf(task) == Work.QUEUED_UNSEEN;
+  }
+
+  private static Layout layoutOf(Class<?> type) {
+    boolean isKnown = isKnown(type);
+    try {
+      List<Field> fields = Reflect.instanceFields(type);
+      boolean isOfExecutor =
+          Stream.concat(Stream.of(type), fields.stream().map(Field::getType))
+              .anyMatch(held -> Executor.class.isAssignableFrom(held) && !isKnown(held));
+      return new Layout(
+          isKnown,
+          !isKnown && isOfExecutor,
+          fields.stream()
+              .filter(field -> isTask(field.getType()) && field.trySetAccessible())
+              .map(StoredField::new)
+              .toList(),
+          fields.stream()
+              .filter(field -> Modifier.isFinal(field.getModifiers()))
+              .filter(field -> !field.getType().isPrimitive() && field.trySetAccessible())
+              .map(StoredField::new)
+              .toList());
+    } catch (NoClassDefFoundError optionalDependency) {
+      return new Layout(isKnown, false, List.of(), List.of());
+    }
+  }
+
+  private static boolean isKnown(Class<?> type) {
+    return !TaskOrigins.isApplicationsCode(type)
+        || TaskOrigins.isProxy(type)
+        || type.getName().startsWith(TaskOrigins.GUAVA);
+  }
+
+  /** Code that takes no argument cannot be handed somebody else's work. */
+  private static boolean isTask(Class<?> type) {
+    if (Runnable.class.isAssignableFrom(type) || Callable.class.isAssignableFrom(type)) {
+      return !Thread.class.isAssignableFrom(type);
+    } else if (!type.isInterface()) {
+      return false;
+    }
+    List<Method> methods =
+        Stream.of(type.getMethods()).filter(it -> Modifier.isAbstract(it.getModifiers())).toList();
+    return methods.size() == 1 && methods.get(0).getParameterCount() == 0;
+  }
+}

@@ -1,0 +1,42 @@
+package io.causeline.agent.trace.core;
+
+import io.causeline.agent.trace.Node;
+import io.causeline.recorder.JournalState;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.WriteOutcome;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * An actor's unconfirmed events, from the first whose {@code persists} a rule names. That is
+ * recorded only when the journal answers, and yet comes before any query that reads the event.
+ */
+final class AwaitedWrites {
+  private record Write(long number, JournalState event, long clock) {}
+
+  private final Queue<Write> writes = new ArrayDeque<>(1);
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  /** Records that the actor is about to write the event with this sequence number. */
+  void add(Frame frame, long number, JournalState event) {
+    frame.open();
+    Node.recorder().crossings().awaitedWriting(frame.context, event);
+    OpenWrites.begin(this);
+    writes.add(new Write(number, event, Stamp.clock(frame.context.stampBits())));
+  }
+
+  /** Records what became of the events up to this number. */
+  void settleThrough(Frame frame, long number, WriteOutcome outcome) {
+    while (!writes.isEmpty() && writes.element().number <= number) {
+      Write write = writes.remove();
+      frame.open();
+      Node.recorder().crossings().confirmed(frame.context, write.event, outcome, write.clock);
+    }
+    if (writes.isEmpty()) {
+      OpenWrites.end(this);
+    }
+  }
+}

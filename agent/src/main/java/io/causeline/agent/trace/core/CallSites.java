@@ -1,0 +1,62 @@
+package io.causeline.agent.trace.core;
+
+import io.causeline.agent.trace.Framework;
+import io.causeline.recorder.base.Sites;
+import io.causeline.recorder.jit.DontInline;
+import java.util.List;
+
+/**
+ * Notes which line of the application is calling the framework, for as long as that call lasts. The
+ * number of a line that only asks for a later send or write is negated, and is kept with whatever
+ * will make that.
+ */
+public final class CallSites {
+  private static final List<String> LIBRARIES =
+      List.of(
+          "org.apache.pekko.",
+          "akka.",
+          "java.",
+          "jdk.",
+          "sun.",
+          "scala.",
+          "org.apache.kafka.",
+          "io.grpc.",
+          "io.netty.",
+          "org.asynchttpclient.",
+          "play.",
+          "io.causeline.agent.",
+          "io.causeline.probe.",
+          "io.causeline.recorder.");
+
+  /** Something that the framework makes for a later send or write. */
+  public interface Sited {
+    int causelineSite();
+
+    void causelineSite(int site);
+  }
+
+  private CallSites() {}
+
+  public static boolean isApplications(String className) {
+    return !Framework.startsWithAny(className, LIBRARIES);
+  }
+
+  /** The application's woven code calls this before a call, and with no site after it. */
+  @DontInline
+  public static void at(int site) {
+    try {
+      Frames.withLane().context.site = site;
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+    }
+  }
+
+  /** The line that is asking for something later, if one is. */
+  public static int ofLater() {
+    return ofLater(Frames.withLane().context.site);
+  }
+
+  public static int ofLater(int noted) {
+    return Math.max(Sites.NONE, -noted);
+  }
+}

@@ -1,0 +1,102 @@
+package io.causeline.agent.trace.core;
+
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Ticks;
+import io.causeline.agent.trace.code.OwnCode;
+import io.causeline.agent.trace.code.TaskOrigins;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.base.Privileged;
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A thread that the application starts is a task, and joining a thread is a wait. */
+public final class Threads {
+  /** A method reference, as in {@code threads.forEach(Thread::start)}, has only a hidden frame. */
+  private static final StackWalker CALLERS =
+      Privileged.get(
+          () ->
+              StackWalker.getInstance(
+                  Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES)));
+
+  /** Libraries that start their workers themselves, when somebody first needs one. */
+  private static final List<String> OWN_WORKERS =
+      List.of("kotlinx.coroutines.", "cats.effect.", "zio.");
+
+  /** A thread begins its task only when it first needs a frame, but its time runs from here. */
+  private record Started(SetUp setUp, int tick, @Nullable Object task) {}
+
+  private Threads() {}
+
+  /** Notes that the running code is about to start a thread. */
+  public static void start(Thread thread) {
+    JvmHooks.start(thread);
+    Frame frame = Frames.current().top();
+    Class<?> starter =
+        frame.isRecorded() && thread.getState() == Thread.State.NEW ? starter() : null;
+    if (starter != null) {
+      SetUp setUp = SetUp.unlessPastless(frame, BuiltIn.TASK);
+      Waits.made(thread);
+      if (setUp != null) {
+        // A library's thread may work for everybody, so it is in doubt at once, as a long task is.
+        int tick = OwnCode.includes(starter) ? Ticks.now() : Ticks.longAgo();
+        Outcomes.noted(thread).causelineNote(new Started(setUp, tick, null));
+      }
+    }
+  }
+
+  /** Notes that an executor has made a thread for one task of the running code's. */
+  public static void give(Thread thread, Object task, @Nullable SetUp setUp) {
+    if (setUp != null) {
+      Outcomes.noted(thread).causelineNote(new Started(setUp, Ticks.now(), task));
+    }
+  }
+
+  /** Enters the running thread's task, if it has one. That lasts for as long as the thread. */
+  public static void begin() {
+    Thread thread = Thread.currentThread();
+    if (Outcomes.get(thread) instanceof Started started) {
+      Outcomes.noted(thread).causelineNote(null);
+      Frame frame =
+          started.task == null
+              ? Continuation.begin(started.setUp)
+              : Continuation.beginTask(started.setUp, started.task);
+      frame.continuation.beganIn(started.tick);
+    }
+    JvmHooks.begin();
+  }
+
+  /** Notes that the code which is making an actor system is the application's own. */
+  public static void noteSystemsMaker() {
+    firstCaller(TaskOrigins::isApplicationsCode).ifPresent(OwnCode::add);
+  }
+
+  /** The innermost class on the running thread's stack that passes this test. */
+  public static Optional<Class<?>> firstCaller(Predicate<Class<?>> wanted) {
+    return CALLERS.walk(
+        frames -> frames.<Class<?>>map(StackFrame::getDeclaringClass).filter(wanted).findFirst());
+  }
+
+  /** Null for a known pool, whose thread is no task of whoever happened to need it first. */
+  private static @Nullable Class<?> starter() {
+    return CALLERS
+        .walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
+        .map(StackFrame::getDeclaringClass)
+        .filter(TaskOrigins::isApplicationsCode)
+        .filter(type -> !Framework.startsWithAny(type.getName(), OWN_WORKERS))
+        .orElse(null);
+  }
+
+  private static boolean isPartOfStarting(StackFrame frame) {
+    String name = frame.getClassName();
+    return name.startsWith("java.lang.Thread")
+        || frame.getDeclaringClass() == Threads.class
+        || name.startsWith("io.causeline.agent.hooks.")
+        || (Thread.class.isAssignableFrom(frame.getDeclaringClass())
+            && frame.getMethodName().equals("start"));
+  }
+}

@@ -1,0 +1,75 @@
+package io.causeline.agent.trace.streams;
+
+import static io.causeline.recorder.ElementCauses.UNKNOWN;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.recorder.ElementCauses;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The causes of the elements in one of a stage's buffers, in the same order. */
+public final class BufferedElements {
+  /** Marks the buffer of a stage that is not followed. */
+  private static final Object IGNORED = new Object();
+
+  private final StreamStage stage;
+  private final ArrayDeque<ElementCauses> causes = new ArrayDeque<>();
+
+  private BufferedElements(StreamStage stage) {
+    this.stage = stage;
+  }
+
+  /** Notes that an element goes into a buffer that has so many. */
+  public static void add(StreamPart buffer, @Nullable Object element, long used) {
+    if (buffer.causelineFollowed() == null) {
+      StreamStage owner = StreamStage.running();
+      buffer.causelineFollowed(owner == null ? IGNORED : new BufferedElements(owner));
+    }
+    if (buffer.causelineFollowed() instanceof BufferedElements known) {
+      known.keepLatest(used);
+      known.causes.add(known.stage.causesOfBuffered(element));
+      if (known.stage.result != null && element instanceof Carrier) {
+        known.stage.result.reserveIn(known);
+      }
+    }
+  }
+
+  /** Notes that the first has come out, and has left so many. */
+  public void remove(@Nullable Object element, long left) {
+    keepLatest(left + 1);
+    ElementCauses first = causes.size() > left ? causes.remove() : UNKNOWN;
+    StreamActor actor = stage.actor;
+    if (actor.stage == stage) {
+      if (stage.result != null && element instanceof Carrier) {
+        stage.result.takePlace();
+      }
+      stage.takeFromBuffer(
+          stage.result != null && element instanceof Carrier place
+              ? stage.withResult(first, place)
+              : first);
+    }
+  }
+
+  /** Notes a look at the first of so many. */
+  public void peek(long used) {
+    if (stage.pushesFromBuffer() && used > 0) {
+      stage.take(causes.size() == used ? causes.peek() : UNKNOWN);
+    }
+  }
+
+  public void dropLast() {
+    causes.pollLast();
+  }
+
+  void replaceLast(ElementCauses more) {
+    dropLast();
+    causes.add(more);
+  }
+
+  /** A buffer that overflows may drop its oldest elements, or all. */
+  private void keepLatest(long count) {
+    while (causes.size() > count) {
+      causes.remove();
+    }
+  }
+}

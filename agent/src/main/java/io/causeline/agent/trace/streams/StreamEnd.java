@@ -1,0 +1,82 @@
+package io.causeline.agent.trace.streams;
+
+import static io.causeline.recorder.ElementCauses.NONE;
+
+import io.causeline.recorder.ElementCauses;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The causes of one stage's end: the ends of its inputs, and the elements that it has taken and not
+ * passed on. The others are left to the stage that takes them. So a stream's result is caused by
+ * all that came before it, and a stage that only passes elements on keeps nothing.
+ */
+final class StreamEnd {
+  private final StreamActor actor;
+
+  /**
+   * Whether many causes may be put into a record. That is worth it only where a stage gathers the
+   * whole stream. An endless one would pay for each element, so there the later ones are unknown.
+   */
+  private final boolean mayRecord;
+
+  private ElementCauses kept = NONE;
+  private @Nullable ElementCauses keptLast;
+
+  /** The latest element, until it is passed on. */
+  private @Nullable ElementCauses owed;
+
+  private @Nullable ElementCauses latestEnd;
+
+  StreamEnd(StreamActor actor, boolean mayRecord) {
+    this.actor = actor;
+    this.mayRecord = mayRecord;
+  }
+
+  void take(ElementCauses element) {
+    keepLatest();
+    owed = element;
+  }
+
+  /** The stage's function may have waited for more causes while it had that element in hand. */
+  void updateLatest(ElementCauses inHand) {
+    if (owed != null) {
+      owed = inHand;
+    }
+  }
+
+  /** What is passed on from now on is not the latest element. */
+  void keepLatest() {
+    keep(owed);
+    owed = null;
+  }
+
+  void passOn() {
+    owed = null;
+  }
+
+  void addInputsEnd(ElementCauses end) {
+    keep(latestEnd);
+    latestEnd = end;
+  }
+
+  boolean hasInputEnded() {
+    return latestEnd != null;
+  }
+
+  ElementCauses causes() {
+    ElementCauses all = owed == null ? kept : actor.both(kept, owed);
+    return latestEnd == null ? all : actor.both(all, latestEnd);
+  }
+
+  /** For one of a few elements, such as an input's last. */
+  void keepAlways(ElementCauses causes) {
+    kept = actor.both(kept, causes);
+  }
+
+  void keep(@Nullable ElementCauses causes) {
+    if (causes != null && causes != keptLast && (mayRecord || kept.isComplete())) {
+      keptLast = causes;
+      kept = mayRecord ? actor.both(kept, causes) : kept.andIfFew(causes);
+    }
+  }
+}
