@@ -1,15 +1,32 @@
 # The packages of the recorder and the agent
 
-**The recorder's packages lie in layers,** and `ArchitectureTest` refuses a circle: `base`, then `ring` and `fields`, then the recorder itself, which runs in the application.
+**Both lie in layers,** and `ArchitectureTest` refuses a circle in either.
+
+The recorder has `base`, then `ring` and `fields`, then the recorder itself, which runs in the application.
 Above it are the parts of the agent's process (`shipper.clock`, `spool`, `link`, `encode` and `recovery`), then `shipper`, and `launch`.
 
-**The agent's packages still lie in circles.** By `jdeps`, 98 classes form one strongly connected component: most of `trace.core`, `trace.actors` and `trace.tasks`, with about a dozen of `streams`, `http` and `kafka`.
-No move of files can part those. A `Frame` holds the actor, the task and the set-up that are running, and each of those opens frames. Waits and hand-overs ask whether they are in a stream.
+## The agent
+
+**The problem.** 99 classes formed one strongly connected component, over seven packages. A `Frame` holds the actor, the task and the set-up that are running, and each of those opens frames.
+
+**Our wrong guess** was that only interfaces on each message's path could part them, so we had excused the agent from the test.
+A search showed otherwise. It put each class below a core of at most 44, in it or above it, and annealed the count of lines that pointed upwards. About twenty such references were left, and few were on a message's path.
+
+| A reference upwards | Became |
+|---|---|
+| `Node.hookFailed` loses the running frame | `Frames.hookFailed`. That alone freed the stamps and the node |
+| Tables of classes inside `Omissions`, `Routing` and `Tasks` | `Spellings`, `Routers` and `TaskOrigins`, below the core |
+| `Lane.receive` falls back on `Arrivals` | `Arrivals.receive` tries the lane, which is inlined into it. The hook still makes one call |
+| A spawn notes a freed name and a server's binding | Its hook does that |
+| `Answers` and `Ending` know every way to be `Gone` | They record the two that they need |
+| Waits and arrivals ask a stream's actor; a frame holds its `Absences` | Two interfaces, `RunsStream` and `Frame.Findings`. Only streams, and actors that have looked for another, reach them |
+| A fetched `Element` pushes itself into a stage | `FetchedElements`, among the streams |
+
+`trace.core` now has 44 files, and most of them still call each other. The package's own `package-info` lists the layers.
 
 | Option | Why not |
 |---|---|
-| One package for the three | Far more than the limit of 45 files |
-| Interfaces in the core for what a frame holds | Casts and virtual calls on each message's path, for no gain but the drawing |
+| One package for all | Far more than the limit of 45 files |
+| Interfaces for all that a frame holds | Casts and virtual calls on each message's path |
 
-`AgentArchitectureTest` keeps the borders that do exist: nothing in `trace` uses a hook or the weaver, the core uses no library's package, and neither does the weaver, but for one graft of streams.
-It reads the class files, since the agent must be on no class path.
+**The price** is that members which were private to a package are now public, and the core has room for only one more file.
