@@ -49,10 +49,10 @@ class LeftOutIT {
   /** The tests that decide what is left out. All but the first run in the matrix. */
   Stream<String> decisions() {
     return Stream.of(
-            "trace/tasks/Waits#isAllIn",
-            "trace/tasks/Descent#has",
-            "trace/tasks/Completion#covers",
-            "trace/tasks/SetUp#includesAll",
+            "trace/core/Waits#isAllIn",
+            "trace/core/Descent#has",
+            "trace/core/Completion#covers",
+            "trace/core/SetUp#includesAll",
             "trace/core/Continuation#mayDescend",
             "trace/core/Continuation#isEventless")
         .limit(Boolean.getBoolean("full") ? Long.MAX_VALUE : 1);
