@@ -54,3 +54,20 @@ This one too was by someone who made none of them, and ran nothing.
 One case of `LateNodesTest` holds its nodes for 8.2 s and not 8.05. That was changed after a failure, but only its guard against an empty test had failed, and the reader found it as strict.
 `bench/surge/capacity` now stops at 6 s of judging's lag, so its figures do not compare with earlier ones.
 `OutlineAudit` has no error that the reader saw. It does not check a mark on an extra row, a hidden `parting`, which fold holds an event, or the text of `why`.
+
+## A fourth reading, of what had lost lines since b2315e4f
+
+It was by someone who made none of these changes. None of them is weaker than what it replaced.
+
+| Where | Verdict |
+|---|---|
+| The verifier's `Order` | As strict. Its new stop is sound: times never fall along a path, so the first event of a path at or after the future's next time has been reached from both sides |
+| `Lives` | As strict. A time only rises, by compare-and-set, and whoever raises one goes on from it. So the threads reach the one thread's result |
+| `Sighting` | Stricter. A file with a cut last line used to hide an unreadable line anywhere in it. Now only the cut line is left out |
+| `Compactor` | As strict. It shares less memory, and every version stays equal to what was read |
+| `periods` | It can fail no run. Triggers go by their own time and violations by their settling, so a period's two shares are of different things. Like `violations`, it leaves out the `unjudged`, which flatters a share under gaps. Its one test has no report or suspect, so the audit now holds its sums to the totals |
+| `lab/finds/run` | Stricter: an open find that passes now fails the run. No id of b2315e4f is gone, has left CI, or has become `open`, `assumed` or `by-hand`. As before, a shell script that breaks with exit 1 passes for an open bug, and a misspelt `ci` is ignored |
+| `Mill.java` | Stricter. The same dice draw the same flows, which now also begin at timers, kept futures and old threads. No flow's message reaches those, so the orders among them that the log leaves out change no verdict |
+| `Quay.java` | Two equal copies became one. The short one of that name in `harness/` is another program |
+| plain-change-delayed-in-network.py | Stricter. It sends the old request and one with a basis, and the second's later change installs the text that is there already. As before, it would pass if the held request were malformed |
+| `eachRuleReported` in `lab/check` | As strict. It reads only the rules' own objects, since `periods` has a `reported` too. If it found none, `awk` would fail the run |

@@ -11,8 +11,8 @@ import threading
 from collections.abc import Callable
 from pathlib import Path
 
-from . import abuse, application, capacity, loads, machines, restore, scenarios, schedule
-from . import timeline, upkeep
+from . import abuse, application, bad_days, capacity, loads, machines, restore, scenarios
+from . import schedule, timeline, upkeep
 from .checker import check
 from .cluster import HOST, Cluster
 from .history import History
@@ -24,6 +24,8 @@ from .trial import Trial
 SCENARIOS = {
     scenario.__name__.replace("_", "-"): scenario
     for scenario in (
+        bad_days.monitors_day,
+        bad_days.nodes_day,
         scenarios.healthy,
         scenarios.two_killed,
         scenarios.bad_disks,

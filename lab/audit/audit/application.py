@@ -110,10 +110,10 @@ def unrelated_killed(trial: Trial) -> None:
     trial.expect_one_incident()
 
 
-def start_bystander(trial: Trial) -> subprocess.Popen[bytes]:
+def start_bystander(trial: Trial, options: str = "") -> subprocess.Popen[bytes]:
     cluster = trial.cluster
     flag = cluster.agent_flag(bystander.NAME)
-    process = cluster.spawn("bystander.log", bystander.command(flag))
+    process = cluster.spawn("bystander.log", bystander.command(flag + options))
     wait_until(
         lambda: any(node["name"] == bystander.NAME for node in cluster.status().get("nodes", [])),
         "the bystander has joined",

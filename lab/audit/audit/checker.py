@@ -10,7 +10,16 @@ from .timing import CLOSE_CALL, Timing
 
 SHOWN = 5
 WRONG = ("missed", "false", "falseLinks", "shortChains", "changed")
-FIGURES = ("messages", "violations", "reported", "underGap", "uncheckedShare", "late", "delayMaxMs")
+FIGURES = (
+    "messages",
+    "violations",
+    "reported",
+    "reportedInTimeShare",
+    "underGap",
+    "uncheckedShare",
+    "late",
+    "delayMaxMs",
+)
 CLOSE_CALL_SHARE = 1e-5
 REPORTED_SHARE = 0.99
 

@@ -27,14 +27,17 @@ class Client:
                 host, http_port, timeout=timeout, context=tls_context(credentials)
             )
 
-    def call(self, path: str, body: Json | None = None) -> tuple[int, Json]:
-        """GETs, or POSTs the body. With NO_ANSWER, a change may or may not have been made."""
+    def call(self, path: str, body: Json | None = None, note: str = "") -> tuple[int, Json]:
+        """GETs, or POSTs the body. With NO_ANSWER, a change may or may not have been made.
+
+        A list comes as `items`.
+        """
         headers = {"Content-Type": "application/json"}
         if body is not None:
             status, answer = self.call("outage" if path == "monitors/recover" else "basis")
             # With no answer the change is still sent, so that it meets the fault.
             self.basis = answer["number"] if status == 200 else self.basis
-            headers["Causeline-Basis"] = str(self.basis)
+            headers |= {"Causeline-Basis": str(self.basis), "Causeline-Note": note}
         try:
             self.connection.request(
                 "GET" if body is None else "POST",
@@ -43,10 +46,22 @@ class Client:
                 headers,
             )
             response = self.connection.getresponse()
-            return response.status, json.loads(response.read() or "{}", parse_float=exact)
+            answer = json.loads(response.read() or "{}", parse_float=exact)
+            return response.status, {"items": answer} if isinstance(answer, list) else answer
         except (OSError, http.client.HTTPException) as failure:
             self.connection.close()
             return NO_ANSWER, {"error": repr(failure)}
+
+    def metrics(self) -> dict[str, float]:
+        """By name and labels, or nothing if there is no answer."""
+        try:
+            self.connection.request("GET", "/metrics")
+            lines = self.connection.getresponse().read().decode().splitlines()
+        except (OSError, http.client.HTTPException):
+            self.connection.close()
+            return {}
+        pairs = (line.rsplit(" ", 1) for line in lines if line.startswith("causeline_"))
+        return {name.removeprefix("causeline_"): float(value) for name, value in pairs}
 
 
 def exact(number: str) -> float | str:

@@ -42,12 +42,15 @@ class Cluster:
         hosts = ",".join(sorted(set(map(host, range(PLACES)))))
         self.run("credentials", str(self.admin.parent), "--host", hosts)
 
-    def spawn(self, log: str, command: list[str], jvm: str = "") -> subprocess.Popen[bytes]:
-        environment = os.environ | {
+    def environment(self, jvm: str) -> dict[str, str]:
+        return os.environ | {
             "CAUSELINE_CLUSTER": ",".join(self.addresses[i] for i in self.members),
             "CAUSELINE_CREDENTIALS": str(self.admin),
             "CAUSELINE_OPTS": jvm,
         }
+
+    def spawn(self, log: str, command: list[str], jvm: str = "") -> subprocess.Popen[bytes]:
+        environment = self.environment(jvm)
         with (self.folder / log).open("ab") as output:
             process = subprocess.Popen(command, stdout=output, stderr=output, env=environment)
         self.processes.append(process)

@@ -32,15 +32,42 @@ def host(number: int) -> str:
     return f"10.77.{number}.2"
 
 
-class Machines:
-    def __init__(self, cluster: Cluster, names: list[str]) -> None:
-        self.hosts = {name: host(number) for number, name in enumerate(names)}
-        self.folder = cluster.folder
+class Devices:
+    """A wall clock and a disk speed for each name. They need no namespace."""
+
+    def __init__(self, folder: Path, names: list[str]) -> None:
+        self.folder = folder
         self.settings = {name: [0, 0, 0] for name in names}
-        self.losing: dict[str, int] = {}
         self.launchers: dict[str, list[str]] = {}
-        library = self.folder / "machine.so"
+        library = folder / "machine.so"
         run(f"gcc -O2 -shared -fPIC -o {library} {Path(__file__).with_name('machine.c')}")
+        for name in names:
+            self.file(name).touch()
+            self.publish(name)
+            self.launchers[name] = ["env", f"LD_PRELOAD={library}", f"MACHINE={self.file(name)}"]
+
+    def step_clock(self, name: str, seconds: int) -> None:
+        self.settings[name][0] += seconds
+        self.publish(name)
+
+    def limit_disk(self, name: str, syncs: int, mebibytes: float) -> None:
+        """Both are for one second, and 0 lifts the limit."""
+        self.settings[name][1:] = [syncs, round(mebibytes * 2**20)]
+        self.publish(name)
+
+    def file(self, name: str) -> Path:
+        return self.folder / f"{name}.machine"
+
+    def publish(self, name: str) -> None:
+        with self.file(name).open("r+b") as file:  # It is mapped, so it must never be empty.
+            file.write(struct.pack("3l", *self.settings[name]))
+
+
+class Machines(Devices):
+    def __init__(self, cluster: Cluster, names: list[str]) -> None:
+        super().__init__(cluster.folder, names)
+        self.hosts = {name: host(number) for number, name in enumerate(names)}
+        self.losing: dict[str, int] = {}
         run("ip link set lo up")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         run(f"nft {FILTER}")
@@ -56,10 +83,7 @@ class Machines:
             run(f"{enter} ip link set lo up")
             run(f"{enter} ip link set eth0 up")
             run(f"{enter} ip route add default via {router}")
-            self.file(name).touch()
-            self.publish(name)
-            own = ["env", f"LD_PRELOAD={library}", f"MACHINE={self.file(name)}"]
-            self.launchers[name] = enter.split() + own
+            self.launchers[name] = enter.split() + self.launchers[name]
 
     def drop(self, sources: list[str], targets: list[str]) -> None:
         senders, receivers = (",".join(self.hosts[n] for n in side) for side in (sources, targets))
@@ -75,22 +99,6 @@ class Machines:
             chance = f"numgen random mod 100 < {share}"
             if share:
                 run(f"nft add rule ip faults losses ip saddr {self.hosts[each]} {chance} drop")
-
-    def step_clock(self, name: str, seconds: int) -> None:
-        self.settings[name][0] += seconds
-        self.publish(name)
-
-    def limit_disk(self, name: str, syncs: int, mebibytes: int) -> None:
-        """Both are for one second, and 0 lifts the limit."""
-        self.settings[name][1:] = [syncs, mebibytes << 20]
-        self.publish(name)
-
-    def file(self, name: str) -> Path:
-        return self.folder / f"{name}.machine"
-
-    def publish(self, name: str) -> None:
-        with self.file(name).open("r+b") as file:  # It is mapped, so it must never be empty.
-            file.write(struct.pack("3l", *self.settings[name]))
 
 
 def run(command: str) -> None:

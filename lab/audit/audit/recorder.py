@@ -83,9 +83,15 @@ class Recorder:
                     self.write(line)
         part.unlink()
 
-    def repeat(self, pause: float, action: Callable[[Client], None], monitor: str) -> None:
+    def repeat(
+        self,
+        pause: float,
+        action: Callable[[Client], None],
+        monitor: str,
+        own_client: Client | None = None,
+    ) -> None:
         def loop() -> None:
-            client = self.connect(monitor)
+            client = own_client or self.connect(monitor)
             try:
                 while not self.stopping.wait(random.uniform(0, 2 * pause)):
                     action(client)
@@ -153,10 +159,10 @@ class Recorder:
             self.write(call | {"text": digest.fingerprint(text)})
 
     def ask(
-        self, client: Client, op: str, path: str, body: Json | None = None
+        self, client: Client, op: str, path: str, body: Json | None = None, note: str = ""
     ) -> tuple[Json, Json]:
         sent = self.now()
-        code, answer = client.call(path, body)
+        code, answer = client.call(path, body, note)
         call = {"op": op, "monitor": client.monitor, "sent": sent, "got": self.now(), "code": code}
         return call | ({} if code == 200 else {"error": answer.get("error")}), answer
 

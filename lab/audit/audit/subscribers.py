@@ -4,16 +4,22 @@ import http.client
 import json
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import cycle
 
+from .client import Json
 from .cluster import Cluster
+
+Listener = Callable[[list[str], list[Json]], None]
+"""It is given the ids of reports, and gaps, as they arrive."""
 
 
 class Webhook(HTTPServer):
-    def __init__(self) -> None:
+    def __init__(self, listener: Listener = lambda *_: None) -> None:
         super().__init__(("127.0.0.1", 0), WebhookCall)
+        self.listener = listener
         self.url = f"http://127.0.0.1:{self.server_port}/"
         self.ids: set[str] = set()
         self.failing = False
@@ -27,7 +33,9 @@ class WebhookCall(BaseHTTPRequestHandler):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         failing = self.server.failing
         if not failing:
-            self.server.ids.update(each for group in body["reports"] for each in group["ids"])
+            ids = [each for group in body["reports"] for each in group["ids"]]
+            self.server.ids.update(ids)
+            self.server.listener(ids, body["gaps"])
         self.send_response(500 if failing else 204)
         self.end_headers()
 
@@ -38,7 +46,14 @@ class WebhookCall(BaseHTTPRequestHandler):
 class Stream:
     """Reads from one monitor until the stream ends, and resumes on the next."""
 
-    def __init__(self, cluster: Cluster, monitors: list[int], stopping: threading.Event) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        monitors: list[int],
+        stopping: threading.Event,
+        listener: Listener = lambda *_: None,
+    ) -> None:
+        self.listener = listener
         self.ids: set[str] = set()
         self.positions: list[int] = []
 
@@ -61,6 +76,11 @@ class Stream:
             event[name] = value.strip()
             if line == b"\n":
                 if "data" in event:
-                    self.ids.add(json.loads(event["data"])["id"])
+                    item = json.loads(event["data"])
+                    self.ids.add(item["id"])
                     self.positions.append(int(event["id"]))
+                    if event["event"] == "gap":
+                        self.listener([], [item])
+                    else:
+                        self.listener([item["id"]], [])
                 event = {}

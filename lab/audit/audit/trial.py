@@ -78,6 +78,11 @@ class Trial:
             raise AssertionError("the simulator failed: see sim.log")
 
     def judge_after_late_checking(self) -> None:
+        self.await_late_checking()
+        self.judge()
+        self.expect_share_reported()
+
+    def await_late_checking(self) -> None:
         """Late checking uses spare time, so it may go on for a while after the load."""
         self.await_simulator()
         for _ in range(LATE_CHECKING_SECONDS // QUIET_SECONDS):
@@ -85,8 +90,6 @@ class Trial:
             time.sleep(QUIET_SECONDS)
             if len(self.recorder.report_ids) == seen:
                 break
-        self.judge()
-        self.expect_share_reported()
 
     def judge(self, *options: str) -> None:
         cluster = self.cluster

@@ -1,0 +1,157 @@
+"""Many faults in turn, while a team uses every command and interface. Each takes about five minutes.
+
+A fault comes in the middle of one of the verifier's periods of 10 s, and its row runs from that
+period until the next fault's.
+"""
+
+import math
+import signal
+import threading
+from itertools import pairwise
+
+from . import bystander
+from .application import kill_with_children, start_bystander
+from .cable import Cable
+from .client import Json
+from .machines import Devices
+from .team import SET, Team
+from .team_checks import check_team
+from .timing import CLOSE_CALL, RECOVERY_SECONDS, WINDOW_SECONDS, Timing
+from .trial import Trial
+
+RATE = 20_000
+LOAD = ("--rate", str(RATE), "--actors", "30000", "--bug-rate", "0.02", "--threads", "2")
+
+
+def monitors_day(trial: Trial) -> None:
+    """Two monitors die with their disks, the leader is paused, all disks hang, and all five die."""
+    cluster = trial.cluster
+    disks = Devices(cluster.folder, ["all"])
+    cluster.launcher = disks.launchers["all"]
+    team = Team(trial)
+    trial.load(200, *LOAD)
+    team.start()
+    trial.at(15)
+    team.size()
+    trial.at(40)
+    threading.Thread(target=team.size, daemon=True).start()
+    victims = cluster.by_rank()[:2]
+    team.revoke()
+    trial.at(45)
+    cluster.kill(*victims)
+    cluster.wipe(*victims)
+    trial.at(52)
+    cluster.start(*victims)
+    cluster.await_members()
+
+    trial.at(95)
+    leader = cluster.by_rank()[0]
+    cluster.signal(signal.SIGSTOP, leader)
+    trial.at(107)
+    cluster.signal(signal.SIGCONT, leader)
+
+    trial.at(125)
+    disks.limit_disk("all", 1, 0.000_001)
+    trial.at(134)
+    threading.Thread(target=team.gaps, daemon=True).start()
+    trial.at(139)
+    disks.limit_disk("all", 0, 0)
+    trial.fault(125, 139)
+
+    trial.at(165)
+    everyone = cluster.by_rank()
+    cluster.kill(*everyone)
+    with trial.outage():
+        cluster.wipe(*everyone[:2])
+    cluster.start(*everyone)
+
+    faults = {
+        0: "calm",
+        40: "two killed",
+        90: "leader paused",
+        120: "disks hang",
+        160: "all killed",
+    }
+    judge(trial, faults)
+    trial.expect_share_reported()
+    causes = {gap["cause"] for gap in trial.history.last_gaps()}
+    trial.expect("was-overdue", "behind" in causes, "no overdue gap was seen")
+    trial.expect("was-sized", bool(trial.history.answered("size")), "size never answered")
+
+
+def nodes_day(trial: Trial) -> None:
+    """Another service's JVM dies, a node freezes, all are cut off, and a machine is lost.
+
+    The leader dies during the second and the last of those.
+    """
+    cluster = trial.cluster
+    team = Team(trial)
+    cable = Cable(cluster)
+    trial.simulator_options = cable.jvm_option
+    freeze = ("--pause", "7=65", "--pause-seconds", "15")
+    trial.load(200, *LOAD, *freeze, "--kill", "11=165", "--witness-seconds", "10")
+    team.start()
+    outsider = start_bystander(trial, ",service=outside")
+    trial.at(25)
+    kill_with_children(outsider)
+    trial.at(40)
+    cluster.run("nodes", "gone", bystander.NAME)
+    trial.fault(25, trial.recorder.now() - trial.began)
+
+    trial.at(62)
+    team.revoke()
+    trial.at(68)
+    leader = cluster.by_rank()[0]
+    cluster.kill(leader)
+    cluster.start(leader)
+    trial.fault(63, 80)
+
+    trial.at(115)
+    cable.cut()
+    trial.at(130)
+    cable.mend()
+    trial.fault(115, 130)
+
+    trial.at(168)
+    cluster.kill(cluster.by_rank()[0])
+    trial.fault(163, 175)
+
+    faults = {0: "calm", 20: "outsider killed", 60: "node frozen", 110: "cut off", 160: "node lost"}
+    judge(trial, faults)
+    expect_loss_stays_outside(trial, until=60)
+
+
+def judge(trial: Trial, faults: dict[int, str]) -> None:
+    trial.await_late_checking()
+    trial.judge()
+    verdict = trial.last_line("verify.log")
+    timing = Timing(trial.history, trial.outages, trial.faults, RECOVERY_SECONDS, WINDOW_SECONDS)
+    trial.outcome.breaches |= check_team(timing, verdict, RATE)
+    trial.expect("load-was-held", trial.last_line("sim.log")["heldRate"], "the load fell behind")
+    in_time = round(verdict["reportedInTimeShare"] * verdict["violations"])
+    totals = [in_time, verdict["reported"], verdict["suspected"], verdict["violations"]]
+    whole = counts(verdict["periods"], 0, math.inf)
+    trial.expect("periods-add-up", whole == totals, f"they give {whole}, and not {totals}")
+    for start, end in pairwise([*faults, math.inf]):
+        row = "{} in time, {} reported and {} suspected of {}"
+        own = counts(verdict["periods"], start, end)
+        trial.outcome.figures[f"\n{faults[int(start)]}:"] = row.format(*own)
+
+
+def counts(periods: list[Json], start: float, end: float) -> list[int]:
+    own = [period for period in periods if start <= period["second"] < end]
+    names = ("reportedInTime", "reported", "suspected", "violations")
+    return [sum(period[name] for period in own) for name in names]
+
+
+def expect_loss_stays_outside(trial: Trial, until: float) -> None:
+    """The set applies to another service, so the loss may only delay it."""
+    history = trial.history
+    gaps = [first.item for first, *_ in history.gaps.values() if first.got < trial.began + until]
+    gaps = [gap for gap in gaps if gap["cause"] not in ("behind", CLOSE_CALL)]
+    trial.expect("death-is-told", any(bystander.NAME in it["reason"] for it in gaps), "no gap")
+    trial.outcome.breaches["losses-stay-in-their-service"] = [
+        f"gap {gap['id']} of {', '.join(gap['rules'])}: {gap['reason']}"
+        for gap in gaps
+        if any(rule.startswith(SET) for rule in gap["rules"])
+    ]
