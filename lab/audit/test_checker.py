@@ -259,6 +259,25 @@ class CheckerTest(unittest.TestCase):
             self.versions["g2"] = {"gap": late | {"from": at(earliest - 1)}}
             self.expect("gaps-are-prompt")
 
+    def test_gap_may_come_long_afterwards_only_under_the_overdue_gap(self) -> None:
+        self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
+        self.versions["g2"] = {"gap": gap(id="late")}
+        self.versions["g1"] = {"gap": gap(cause="behind")}
+        self.expect()
+        narrower: list[Json] = [
+            {"to": at(5)},
+            {"from": at(5)},
+            {"rules": ["x"]},
+            {"keyRanges": [1]},
+        ]
+        for change in narrower:
+            self.versions["g1"] = {"gap": gap(cause="behind") | change}
+            self.expect("gaps-are-prompt")
+        self.versions["g1"] = {"gap": gap(cause="behind")}
+        self.versions["g3"] = {"gap": gap(cause="behind", to=at(5))}
+        self.add("feed", END + 2, after=3, changes=[[4, "g3"]], next=4, more=False)
+        self.expect("gaps-are-prompt")
+
     def test_gap_may_not_be_widened_into_the_past(self) -> None:
         self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)
         self.versions["g2"] = {"gap": gap(to=at(7))}

@@ -7,6 +7,8 @@ period until the next fault's.
 import math
 import signal
 import threading
+import time
+from collections.abc import Callable
 from itertools import pairwise
 
 from . import bystander
@@ -23,6 +25,22 @@ RATE = 20_000
 LOAD = ("--rate", str(RATE), "--actors", "30000", "--bug-rate", "0.02", "--threads", "2")
 
 
+class Faults:
+    """Waits for each fault's second, and notes in which period it came."""
+
+    def __init__(self, trial: Trial) -> None:
+        self.trial = trial
+        self.rows = {0: "calm"}
+
+    def __call__(self, second: int, name: str) -> None:
+        self.trial.at(second)
+        self.rows[int(self.trial.recorder.now() - self.trial.began) // 10 * 10] = name
+
+
+def beside(job: Callable[[], None]) -> None:
+    threading.Thread(target=job, daemon=True).start()
+
+
 def monitors_day(trial: Trial) -> None:
     """Two monitors die with their disks, the leader is paused, all disks hang, and all five die."""
     cluster = trial.cluster
@@ -31,48 +49,42 @@ def monitors_day(trial: Trial) -> None:
     team = Team(trial)
     trial.load(200, *LOAD)
     team.start()
+    strike = Faults(trial)
     trial.at(15)
-    team.size()
-    trial.at(40)
-    threading.Thread(target=team.size, daemon=True).start()
-    victims = cluster.by_rank()[:2]
+    beside(team.size)
+    trial.at(38)
+    beside(team.size)
     team.revoke()
-    trial.at(45)
+    victims = cluster.by_rank()[:2]
+    strike(45, "two killed")
     cluster.kill(*victims)
     cluster.wipe(*victims)
     trial.at(52)
     cluster.start(*victims)
     cluster.await_members()
 
-    trial.at(95)
+    strike(95, "leader paused")
     leader = cluster.by_rank()[0]
     cluster.signal(signal.SIGSTOP, leader)
-    trial.at(107)
+    time.sleep(12)
     cluster.signal(signal.SIGCONT, leader)
 
-    trial.at(125)
+    strike(125, "disks hang")
     disks.limit_disk("all", 1, 0.000_001)
     trial.at(134)
-    threading.Thread(target=team.gaps, daemon=True).start()
+    beside(team.gaps)
     trial.at(139)
     disks.limit_disk("all", 0, 0)
     trial.fault(125, 139)
 
-    trial.at(165)
+    strike(165, "all killed")
     everyone = cluster.by_rank()
     cluster.kill(*everyone)
     with trial.outage():
         cluster.wipe(*everyone[:2])
     cluster.start(*everyone)
 
-    faults = {
-        0: "calm",
-        40: "two killed",
-        90: "leader paused",
-        120: "disks hang",
-        160: "all killed",
-    }
-    judge(trial, faults)
+    judge(trial, strike.rows)
     trial.expect_share_reported()
     causes = {gap["cause"] for gap in trial.history.last_gaps()}
     trial.expect("was-overdue", "behind" in causes, "no overdue gap was seen")
@@ -91,14 +103,15 @@ def nodes_day(trial: Trial) -> None:
     freeze = ("--pause", "7=65", "--pause-seconds", "15")
     trial.load(200, *LOAD, *freeze, "--kill", "11=165", "--witness-seconds", "10")
     team.start()
+    strike = Faults(trial)
     outsider = start_bystander(trial, ",service=outside")
-    trial.at(25)
+    strike(25, "outsider killed")
     kill_with_children(outsider)
     trial.at(40)
     cluster.run("nodes", "gone", bystander.NAME)
     trial.fault(25, trial.recorder.now() - trial.began)
 
-    trial.at(62)
+    strike(62, "node frozen")
     team.revoke()
     trial.at(68)
     leader = cluster.by_rank()[0]
@@ -106,18 +119,18 @@ def nodes_day(trial: Trial) -> None:
     cluster.start(leader)
     trial.fault(63, 80)
 
-    trial.at(115)
+    strike(115, "cut off")
     cable.cut()
     trial.at(130)
     cable.mend()
     trial.fault(115, 130)
 
+    strike(165, "node lost")
     trial.at(168)
     cluster.kill(cluster.by_rank()[0])
     trial.fault(163, 175)
 
-    faults = {0: "calm", 20: "outsider killed", 60: "node frozen", 110: "cut off", 160: "node lost"}
-    judge(trial, faults)
+    judge(trial, strike.rows)
     expect_loss_stays_outside(trial, until=60)
 
 

@@ -121,6 +121,13 @@ class History:
     def time(self, cluster_time: str) -> float:
         return unix(cluster_time) - self.cluster_ahead
 
+    def end(self, gap: Json) -> float:
+        return self.time(gap["to"]) if gap.get("to") else math.inf
+
+    @cached_property
+    def overdue_gaps(self) -> list[list[Sighting]]:
+        return [seen for seen in self.gaps.values() if seen[0].item.get("cause") == "behind"]
+
     def sightings(self, kind: str) -> dict[str, list[Sighting]]:
         """By id, earliest first."""
         found = defaultdict(list)

@@ -16,6 +16,7 @@ OWNER, LEAVER = "ada", "eve"
 EDITS_MAX = 45
 """A set keeps its last 50 versions."""
 STUDY_SECONDS = 8
+STUDIES_BEGIN = 20
 NEVER_INSTALLED = "only-tried"
 BOOKINGS = "booked"
 ANSWERED = """{
@@ -43,7 +44,7 @@ class Team:
     def __init__(self, trial: Trial) -> None:
         """Starts the monitors. One person owns a set, and another may read until revoked."""
         self.cluster = cluster = trial.cluster
-        self.recorder = trial.recorder
+        self.trial, self.recorder = trial, trial.recorder
         self.credentials = cluster.admin.parent
         self.notes = (f"change-{number}" for number in count())
         self.edits = 0
@@ -56,7 +57,7 @@ class Team:
         cluster.run("webhooks", "add", Webhook(partial(self.told, "webhook")).url)
 
     def start(self) -> None:
-        cluster, recorder = self.cluster, self.recorder
+        trial, cluster, recorder = self.trial, self.cluster, self.recorder
         Stream(cluster, cluster.members, recorder.stopping, partial(self.told, "stream"))
         monitors = [cluster.addresses[i] for i in cluster.members]
         for monitor in monitors:
@@ -67,7 +68,12 @@ class Team:
             recorder.repeat(0.5, self.read_as_leaver, monitor, self.client(LEAVER, monitor))
             recorder.repeat(25, self.edit, monitor, self.client(OWNER, monitor))
         commands = cycle((self.study, self.list_by_commands, self.study, self.suggest))
-        recorder.repeat(3, lambda _: next(commands)(), monitors[0])
+
+        def run_next(_: Client) -> None:
+            if trial.simulator.poll() is None and recorder.now() > trial.began + STUDIES_BEGIN:
+                next(commands)()
+
+        recorder.repeat(3, run_next, monitors[0])
 
     def client(self, person: str, monitor: str) -> Client:
         return Client(monitor, self.credentials / "people" / person, timeout=10)

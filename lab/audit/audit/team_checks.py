@@ -108,7 +108,7 @@ def lateness_shows_everywhere(timing: Timing) -> Iterator[str]:
     for report_id, (first, *_) in history.reports.items():
         report, settled = first.item, history.time(first.item["settledAt"])
         trigger = unix(report["triggerTime"])
-        if first.got - settled <= PROMISED_SECONDS or timing.excused(settled, first.got):
+        if first.got - settled <= PROMISED_SECONDS:
             continue
         if not any(gap.names(report, trigger) for gap in overdue):
             continue
@@ -119,7 +119,8 @@ def lateness_shows_everywhere(timing: Timing) -> Iterator[str]:
             if report["rule"] in gap["rules"] and unix(gap["from"]) <= trigger <= end:
                 times[call["way"]] = min(times[call["way"]], call["got"])
         for way in ("webhook", "stream", "list", "metrics"):
-            if times[way] - settled > PROMISED_SECONDS:
+            told = min(times[way], first.got + IN_FLIGHT_SECONDS)
+            if times[way] - settled > PROMISED_SECONDS and not timing.excused(settled, told):
                 yield f"{report_id} settled at {settled:.1f}; the {way} told at {times[way]:.1f}"
 
 
@@ -184,8 +185,10 @@ def maps_agree(history: History) -> Iterator[str]:
     """The map counts the messages that a trial of the same time has as triggers."""
     for call in history.answered("map"):
         tried = call["tried"]
-        if tried and tried["triggers"] is not None and not hides_triggers(tried):
-            if call["books"] != tried["triggers"]:
+        if tried and tried["triggers"] is not None:
+            # Records that the trial lacked may have come since.
+            most = math.inf if hides_triggers(tried) else tried["triggers"]
+            if not tried["triggers"] <= call["books"] <= most:
                 yield f"{where(call)} has {call['books']} bookings of {tried['triggers']}"
 
 

@@ -4,7 +4,8 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from .history import History, unix
+from .client import Json
+from .history import History, Sighting, unix
 from .new_keys import gaps_of_new_keys
 from .safety import where
 from .windows import REFERENCE_WINDOWS
@@ -53,20 +54,38 @@ class Timing:
                 yield f"checkedThrough stood at {through:.1f} until {until:.1f}"
 
     def gaps_are_prompt(self) -> Iterator[str]:
-        """No gap, new or widened, may reach behind `checkedThrough` by more than its rules need."""
+        """No gap, new or widened, may reach behind `checkedThrough` by more than its rules need.
+
+        The overdue gap moves `checkedThrough` on while checking is behind, so under it one may.
+        """
         for gap_id, sightings in self.history.gaps.items():
             earliest = math.inf
             for seen in sightings:
                 start = self.history.time(seen.item["from"])
                 through = self.history.checked_through.before(seen.sent - PROMISED_SECONDS)
                 window = max(REFERENCE_WINDOWS.get(r, self.window) for r in seen.item["rules"])
-                if start < min(earliest, through - window):
+                healthy_until = min(earliest, through - window)
+                if start < healthy_until and not self.was_overdue(seen, healthy_until):
                     yield (
                         f"gap {gap_id} starts at {start:.1f} but came at {seen.got:.1f}, with "
                         f"checkedThrough past {through:.1f} and a window of {window} s: "
                         f"{seen.item['reason']}"
                     )
                 earliest = min(earliest, start)
+
+    def was_overdue(self, seen: Sighting, until: float) -> bool:
+        """Whether all of this gap before `until` had been flagged in time, and still is in the end."""
+        history, gap = self.history, seen.item
+        start, end = history.time(gap["from"]), min(until, history.end(gap))
+        rules = set(gap["rules"])
+        for sightings in history.overdue_gaps:
+            told = [it.item for it in sightings if it.got < seen.sent - PROMISED_SECONDS]
+            if told and all(
+                history.time(it["from"]) <= start and end <= history.end(it) and has_keys(it, gap)
+                for it in (told[-1], sightings[-1].item)
+            ):
+                rules -= set(told[-1]["rules"])
+        return not rules
 
     def calm_times(self) -> Iterator[tuple[float, float]]:
         """From 10 s after each fault or outage until the next, and the time before the first."""
@@ -81,7 +100,7 @@ class Timing:
         for since, until in self.calm_times():
             for gap in gaps_of_new_keys(self.history, since, until):
                 if gap.get("cause") != CLOSE_CALL:
-                    end = self.history.time(gap["to"]) if gap.get("to") else math.inf
+                    end = self.history.end(gap)
                     calm = f"after {since:.1f}" if since > -math.inf else "with no such fault"
                     yield f"gap {gap['id']} covers new keys {calm}, to {end:.1f}: {gap['reason']}"
 
@@ -107,3 +126,11 @@ class Timing:
             now = unix(call["now"]) - self.history.cluster_ahead
             if not call["sent"] - IN_FLIGHT_SECONDS < now < call["got"] + IN_FLIGHT_SECONDS:
                 yield f"{where(call)} gives the time as {now:.1f}"
+
+
+def has_keys(overdue: Json, gap: Json) -> bool:
+    """Only `verify` can tell the range of a listed key."""
+    ranges = overdue.get("keyRanges")
+    return not ranges or set(gap.get("keyRanges") or ([] if gap.get("keys") else [-1])) <= set(
+        ranges
+    )
