@@ -33,7 +33,12 @@ final class SceneStudies implements Keepers {
   private final List<Installed.Text> texts = new ArrayList<>();
 
   SceneStudies(EngineConfig config, String rules) throws RuleException {
-    scene = new Scene(config, rules);
+    this(new Scene(config, rules), rules);
+  }
+
+  /** The scene has just begun, with these rules. */
+  SceneStudies(Scene scene, String rules) {
+    this.scene = scene;
     texts.add(new Installed.Text("default", Times.micros(scene.now()) - 1, rules));
   }
 

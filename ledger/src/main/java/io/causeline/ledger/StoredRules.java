@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.causeline.report.InstalledClause;
 import java.util.List;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param tags by rule. The latest removed rules are among them, since their reports and gaps may
  *     have yet to be posted
  * @param removed the latest rules that were removed, or edited so that nothing of them stayed
- * @param guardsKeys whether the hashes of keys have a secret. That begins when all clauses do
  */
+@JsonIgnoreProperties("guardsKeys") // Formats 11 to 13 may have it.
 public record StoredRules(
     int version,
     long appliedAt,
@@ -30,8 +31,7 @@ public record StoredRules(
     List<Installed> rules,
     long keyPrint,
     Map<String, RuleTags> tags,
-    List<Removed> removed,
-    boolean guardsKeys) {
+    List<Removed> removed) {
   public static final StoredRules NONE = new StoredRules(0, 0, "", List.of(), 0);
 
   /** With only the default set, or none if the text is empty. */
@@ -46,8 +46,7 @@ public record StoredRules(
         rules,
         keyPrint,
         Map.of(),
-        List.of(),
-        false);
+        List.of());
   }
 
   /** Formats 1 to 5 have one {@code text} in place of sets and tags. */
@@ -60,8 +59,7 @@ public record StoredRules(
       @JsonProperty("rules") List<Installed> rules,
       @JsonProperty("keyPrint") long keyPrint,
       @JsonProperty("tags") Map<String, RuleTags> tags,
-      @JsonProperty("removed") @Nullable List<Removed> removed,
-      @JsonProperty("guardsKeys") boolean guardsKeys) {
+      @JsonProperty("removed") @Nullable List<Removed> removed) {
     return text != null
         ? new StoredRules(version, appliedAt, text, rules, keyPrint)
         : new StoredRules(
@@ -71,8 +69,7 @@ public record StoredRules(
             rules,
             keyPrint,
             tags,
-            Objects.requireNonNullElse(removed, List.of()),
-            guardsKeys);
+            Objects.requireNonNullElse(removed, List.of()));
   }
 
   /** A time for which a rule was installed. */

@@ -20,19 +20,37 @@ public record Stored(Head head, long volume, long start, long address) {
    * @param latestEarlier the latest clock of any record in an earlier slice
    * @param lacking the nodes of which it lacks a piece
    * @param spare it is slow to search, so it serves only where another monitor's copy is lost
+   * @param keepsNotices it has the pieces with no record that say something, as since 0.8.0
    */
   public record Head(
-      long slice, long lastSlice, long latestEarlier, IntList lacking, boolean spare) {
+      long slice,
+      long lastSlice,
+      long latestEarlier,
+      IntList lacking,
+      boolean spare,
+      boolean keepsNotices) {
+    private static final int SPARE = 1;
+    private static final int KEEPS_NOTICES = 2;
+
+    public Head(long slice, long lastSlice, long latestEarlier, IntList lacking, boolean spare) {
+      this(slice, lastSlice, latestEarlier, lacking, spare, true);
+    }
+
 
     public void write(ByteWriter out) {
       Messages.writeNodes(
           out.varint(slice).varint(lastSlice - slice).varint(latestEarlier), lacking);
-      out.int8(spare ? 1 : 0);
+      out.int8((spare ? SPARE : 0) | (keepsNotices ? KEEPS_NOTICES : 0));
     }
 
     public static Head read(ByteReader in) {
       long slice = in.varint();
-      return new Head(slice, slice + in.varint(), in.varint(), Messages.nodes(in), in.int8() != 0);
+      long lastSlice = slice + in.varint();
+      long latestEarlier = in.varint();
+      IntList lacking = Messages.nodes(in);
+      int flags = in.int8();
+      return new Head(
+          slice, lastSlice, latestEarlier, lacking, (flags & SPARE) != 0, (flags & KEEPS_NOTICES) != 0);
     }
   }
 

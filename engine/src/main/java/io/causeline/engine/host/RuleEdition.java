@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * @param past those that ended at any time, the earliest first
  * @param unlistedThrough {@code ended} may lack those that ended by this time, since the ledger had
  *     dropped their versions
- * @param keySecret guards the hashes of keys; 0 while a clause has rows from before there was one
+ * @param keySecret guards the hashes of keys
  */
 public record RuleEdition(
     int version,

@@ -96,7 +96,7 @@ final class Evidence {
         Object value = trial.bindings[variable];
         parts.add(Keys.code(value));
         // Two elements of one collection may have been made to share a code.
-        if (check.hasSeveralWays && value instanceof String && check.noteCodes.haveSecret()) {
+        if (check.hasSeveralWays && value instanceof String) {
           parts.add(value);
         }
       }

@@ -433,12 +433,9 @@ final class Key {
 
   /** Why an event of the slot could lie in this time unseen, or null if none can. */
   @Nullable Doubt unseen(Check check, int trigger, Slot slot, long from, long to) {
-    return coverage.unseen(check, node(trigger), slot, from, to, () -> keyValues(check, trigger));
-  }
-
-  /** The same for an event that its node has not lost. */
-  @Nullable Doubt unreadOrDropped(Check check, int trigger, Slot slot, long from, long to) {
-    return coverage.unreadOrDropped(slot, from, to, () -> keyValues(check, trigger));
+    Doubt doubt =
+        coverage.unseen(check, node(trigger), slot, from, to, () -> keyValues(check, trigger));
+    return doubt == null && coverage.mayLackOldRow(row.key, from, to) ? Doubt.FORGOTTEN : doubt;
   }
 
   private @Nullable List<@Nullable Object> keyValues(Check check, int trigger) {

@@ -46,6 +46,9 @@ public final class Coverage {
   /** The error of a clock whose records are lost is not known. */
   private static final long LOST_CLOCKS_REACH = 2 * Timing.CLOCK_ERROR_MAX + Slices.MICROS;
 
+  /** In place of a slot's name: see {@link #forgetOldRow}. */
+  private static final String OLD_ROWS = "(old rows)";
+
   public final ClockErrors clocks;
   public final NodeClocks nodeClocks;
   public final Standstills standstills;
@@ -619,6 +622,27 @@ public final class Coverage {
     addLoss(Loss.ofSubject(Hidden.STATE_OF_SLOT, slot, from, to));
   }
 
+  /**
+   * Notes that a row from before keys had a secret is gone. With no key, it may have been any
+   * key's. A key keeps the upper half of its hash, and that is enough for a doubt.
+   */
+  public void forgetOldRow(@Nullable Long key, long from, long to) {
+    long skew = clocks.skewSince(from);
+    known
+        .unreadableBySlot
+        .computeIfAbsent(OLD_ROWS, unused -> new UnreadableKeys())
+        .add(key == null ? List.of() : upperHalf(key), Math.max(0, from - skew), to + skew);
+  }
+
+  public boolean mayLackOldRow(long key, long from, long to) {
+    UnreadableKeys rows = known.unreadableBySlot.get(OLD_ROWS);
+    return rows != null && rows.mayMatch(from, to, () -> upperHalf(key));
+  }
+
+  private static List<@Nullable Object> upperHalf(long key) {
+    return List.of(key >>> Integer.SIZE);
+  }
+
   /** Why an event of a slot could lie in this time unseen, for a trigger on a node, or null. */
   public @Nullable Doubt unseen(
       Check check,
@@ -669,7 +693,7 @@ public final class Coverage {
   }
 
   /** Why an event that was recorded may not be under its key, or null. */
-  public @Nullable Doubt unreadOrDropped(
+  private @Nullable Doubt unreadOrDropped(
       Slot slot, long from, long to, Supplier<@Nullable List<@Nullable Object>> key) {
     UnreadableKeys unreadable =
         known.unreadableBySlot.isEmpty() ? null : known.unreadableBySlot.get(slot.name);

@@ -5,7 +5,7 @@ import io.causeline.engine.loss.OldLosses;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.state.HeldBack;
 import io.causeline.engine.state.KeptSuspects;
-import io.causeline.engine.state.OldCheckpointRows;
+import io.causeline.engine.state.WordPacker;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
@@ -14,7 +14,7 @@ import io.causeline.wire.WireException;
 
 /**
  * Rewrites a checkpoint of releases 0.2.0 to 0.5.0 as release 0.6.0 would write it, so that an
- * upgrade keeps open matches and the events that clauses look back to.
+ * upgrade keeps the losses and counts, and knows which keys had events.
  *
  * <p>What was owed to late checking is left out, so its gaps stay unchecked.
  */
@@ -60,7 +60,7 @@ final class OldCheckpoints {
     OldLosses.convert(in, out, !isOldest, latest);
     copyRenumbering();
     convertCounts(checkedThrough);
-    out.blob(OldCheckpointRows.convert(in, !isOldest));
+    out.blob(packRows());
     convertResidences();
     convertEndedHistories();
     writeWords(out.varint(latest), isOldest ? new long[0] : Messages.words(in)); // Shown suspects.
@@ -77,6 +77,19 @@ final class OldCheckpoints {
     for (int slots = copyCount(); slots > 0; slots--) {
       out.text(in.text()).text(in.text());
     }
+  }
+
+  private Pages packRows() {
+    ByteWriter rows = ByteWriter.paged().varint(in.count());
+    writeWords(rows, Messages.words(in)); // The removed ones.
+    var packer = new WordPacker();
+    for (int length = in.count(); length > 0; length = in.count()) {
+      long key = in.int64();
+      long[] words = new long[Math.min(length, in.remaining())];
+      in.words(words, 0, length);
+      packer.write(rows.varint(length).int64(key), words, length);
+    }
+    return rows.varint(0).toPages();
   }
 
   /** The oldest format has no totals, only the counts that the ledger had yet to get. */

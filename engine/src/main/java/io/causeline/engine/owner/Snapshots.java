@@ -147,6 +147,9 @@ final class Snapshots {
       lost.values().stream().flatMapToLong(Arrays::stream).forEach(use -> countLost(pass, use));
       pass.forget(0, Slices.lastMicro(last.nextSlice), "there was no room for more open matches");
     }
+    if (last.format <= FORMAT_WITHOUT_DEBTS) {
+      UnguardedRows.forget(pass, plan);
+    }
     pass.restorePosition(last.afterHole);
     return pass;
   }

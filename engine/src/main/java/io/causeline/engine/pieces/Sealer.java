@@ -115,9 +115,8 @@ public final class Sealer {
       }
       from = Math.max(from, vouchedThrough(node.id(), pieces) + 1);
       to = hasEnded(node) ? Math.max(from, Math.min(to, node.since())) : to;
-      holes.add(
-          Announcement.of(
-              Announcement.Kind.MISSING_PIECES, node.id(), from, to, LossCause.DID_NOT_ARRIVE));
+      LossCause cause = past == null ? LossCause.DID_NOT_ARRIVE : past.causeOfLack(node.id());
+      holes.add(Announcement.of(Announcement.Kind.MISSING_PIECES, node.id(), from, to, cause));
     }
     IntList lacking = IntImmutableList.toList(missing.stream().mapToInt(NodeState::id));
     for (Piece piece : pieces) {

@@ -29,7 +29,7 @@ public final class Check {
   /** It stands for the clause in a trigger's notes, and is the same on every monitor. */
   public final long code;
 
-  /** They stand for values in those notes. They have no secret if keys have none. */
+  /** They stand for values in those notes. */
   public final IdCodes noteCodes;
 
   /** When its rule's counts began. */

@@ -42,7 +42,7 @@ public final class Plan {
   private final BitSet freeIndexes = new BitSet();
   private Slot[] byId = new Slot[0];
   private RuleEdition edition = RuleEdition.NONE;
-  private @Nullable SecretCodes secret;
+  private SecretCodes secret = new SecretCodes(edition.keySecret());
   private List<Check> checks = List.of();
   private ThroughNames throughNames = new ThroughNames(checks);
   private Set<String> steppedKinds = Set.of();
@@ -70,7 +70,7 @@ public final class Plan {
     routeTables.clear();
     comparisons.clear();
     edition = rules;
-    secret = rules.keySecret() == 0 ? null : new SecretCodes(rules.keySecret());
+    secret = new SecretCodes(rules.keySecret());
     checks = new ArrayList<>();
     steppedKinds = new HashSet<>();
     routes = new Route[0][];
@@ -316,8 +316,7 @@ public final class Plan {
         .toList();
   }
 
-  /** Null while the edition has no {@link RuleEdition#keySecret}. */
-  public @Nullable SecretCodes secret() {
+  public SecretCodes secret() {
     return secret;
   }
 

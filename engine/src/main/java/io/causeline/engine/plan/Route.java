@@ -55,9 +55,9 @@ public final class Route {
   /** Those of the values that it reads from the elements of a collection. */
   private final int[] elementPlaces;
 
-  private final @Nullable SecretCodes secret;
+  private final SecretCodes secret;
 
-  Route(Slot slot, Pattern pattern, RecordType type, @Nullable SecretCodes secret) {
+  Route(Slot slot, Pattern pattern, RecordType type, SecretCodes secret) {
     this.secret = secret;
     this.slot = slot;
     this.pattern = pattern;
@@ -310,8 +310,7 @@ public final class Route {
     for (int place : keyPlaces) {
       hash = Keys.combine(hash, values.code(place));
     }
-    if (secret == null
-        || keyPlaces.length == 0
+    if (keyPlaces.length == 0
         || (keyPlaces.length == 1 && values.whole(keyPlaces[0]) != RecordValues.NOT_WHOLE)) {
       return hash;
     }
@@ -345,8 +344,7 @@ public final class Route {
     for (int variable : key) {
       hash = Keys.combine(hash, Keys.code(bindings[variable]));
     }
-    if (secret == null
-        || key.length == 0
+    if (key.length == 0
         || (key.length == 1
             && bindings[key[0]] instanceof Long it
             && it != RecordValues.NOT_WHOLE)) {

@@ -17,7 +17,7 @@ import java.nio.ByteOrder;
  *  0 to 8       so many
  * </pre>
  */
-final class WordPacker {
+public final class WordPacker {
   private static final int SAME_BITS = 7;
   private static final int NEAR_BITS = 6;
   private static final int SAME = 1 << SAME_BITS;
@@ -32,7 +32,7 @@ final class WordPacker {
   private byte[] packed = new byte[0];
 
   /** Which form a word takes cannot be foreseen, so masks stand in for branches. */
-  void write(ByteWriter out, long[] words, int count) {
+  public void write(ByteWriter out, long[] words, int count) {
     if (packed.length < (1 + Long.BYTES) * count) {
       packed = new byte[2 * (1 + Long.BYTES) * count];
     }

@@ -126,11 +126,6 @@ public final class OldEntries {
     return entryFormat >= 8;
   }
 
-  /** The checkpoints of earlier rules have rows whose hashes are under no secret. */
-  public static boolean guardsKeys(int entryFormat) {
-    return entryFormat >= 11;
-  }
-
   /** Whether a replaced member without a vote stays until the leader removes it. */
   public static boolean keepsReplacedMembers(int entryFormat) {
     return entryFormat >= 8;

@@ -123,7 +123,7 @@ public record RuleBook(
     return next(current.sets(), rules, current.tags(), on ? lastSerial + 1 : lastSerial, now);
   }
 
-  RuleBook hashingWith(long keyPrint, boolean guardsKeys) {
+  RuleBook hashingWith(long keyPrint) {
     StoredRules set =
         new StoredRules(
             current.version(),
@@ -132,8 +132,7 @@ public record RuleBook(
             current.rules(),
             keyPrint,
             current.tags(),
-            current.removed(),
-            guardsKeys);
+            current.removed());
     return new RuleBook(set, earlier, lastVersion, lastSerial);
   }
 
@@ -221,8 +220,7 @@ public record RuleBook(
             List.copyOf(rules),
             current.keyPrint(),
             tags,
-            removedBy(rules, now),
-            current.guardsKeys());
+            removedBy(rules, now));
     return new RuleBook(set, List.copyOf(kept), set.version(), serial);
   }
 }

@@ -198,7 +198,7 @@ public final class State {
       head.lowSince = Map.copyOf(lowSince);
     } else if (command instanceof Command.RegisterNode node) {
       if (rules.current().keyPrint() == 0 && node.keyPrint() != 0) {
-        rules = rules.hashingWith(node.keyPrint(), rules.current().guardsKeys());
+        rules = rules.hashingWith(node.keyPrint());
         writing.put(Layout.RULES, rules);
       }
       StandIns.makeWayFor(node, this, writing);
@@ -368,8 +368,7 @@ public final class State {
     rules =
         mayChangeKey
             ? next.hashingWith(
-                roster.commonKeyPrint(next.current().keyPrint()),
-                OldEntries.guardsKeys(head.entryFormat))
+                roster.commonKeyPrint(next.current().keyPrint()))
             : next;
     rules = rules.checkedThrough(Collections.min(head.checkedThrough));
     writing.put(Layout.RULES, rules);

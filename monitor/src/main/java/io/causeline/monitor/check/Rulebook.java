@@ -123,7 +123,7 @@ public final class Rulebook {
               List.copyOf(ended),
               past.before(stored, on, view.storage().unorderedReaches()),
               unlistedThrough,
-              stored.guardsKeys() ? view.clusterId() : 0);
+              view.clusterId());
       current = new Edition(rules, plan, view.rosterTime());
       problem = null;
     } catch (RuleException e) {

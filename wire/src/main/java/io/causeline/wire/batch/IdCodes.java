@@ -17,10 +17,6 @@ public final class IdCodes {
     codes = secret == 0 ? null : new SecretCodes(secret);
   }
 
-  public boolean haveSecret() {
-    return codes != null;
-  }
-
   /** For a value in its normal form. A text that is not has the same code each time. */
   public long of(@Nullable Object id) {
     return codes == null ? Keys.code(id) : codes.of(id);

@@ -7,7 +7,6 @@ import io.causeline.wire.SecretCodes;
 import io.causeline.wire.Slices;
 import io.causeline.wire.batch.BatchValues;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the first receives of a slice's events. One thread uses it. */
 final class Receivers {
@@ -30,10 +29,10 @@ final class Receivers {
   /** 1 if some slot {@linkplain io.causeline.engine.plan.Slot#needsFirstEffect needs} them. */
   private int withEffects;
 
-  private @Nullable SecretCodes secret;
+  private SecretCodes secret = new SecretCodes(0);
 
   void beginSlice(
-      int records, long sliceEnd, boolean findsEffects, @Nullable SecretCodes keySecret) {
+      int records, long sliceEnd, boolean findsEffects, SecretCodes keySecret) {
     secret = keySecret;
     withEffects = findsEffects ? 1 : 0;
     if (firstOf.length < records) {
@@ -103,7 +102,7 @@ final class Receivers {
     long hash = Keys.combine(0, records.idCode(position));
     BatchValues values = records.valuesOf(position);
     int id = records.idPlace(position);
-    return secret == null || values.whole(id, RecordValues.NOT_WHOLE) != RecordValues.NOT_WHOLE
+    return values.whole(id, RecordValues.NOT_WHOLE) != RecordValues.NOT_WHOLE
         ? hash
         : SecretCodes.guard(hash, secret.combine(0, values.code(id, secret)));
   }

@@ -7,6 +7,9 @@ import io.causeline.engine.protocol.CopiesGiven.Copy;
 import io.causeline.engine.protocol.CopiesWanted;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Span;
+import io.causeline.engine.host.PastSlice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -74,14 +77,22 @@ final class CopyReader {
 
   private boolean isNews(Stored.Head head) {
     return head.slice() <= through
-        && Copies.addsTo(wanted.had(), head.slice(), head.lastSlice(), head.lacking());
+        && Copies.addsTo(wanted.had(), head.slice(), head.lastSlice(), lacking(head));
+  }
+
+  private static IntList lacking(Stored.Head head) {
+    IntList nodes = new IntArrayList(head.lacking());
+    if (!head.keepsNotices()) {
+      nodes.add(0, PastSlice.IDLE_NODES);
+    }
+    return nodes;
   }
 
   private void give(Stored.Head head, List<byte[]> batches) {
     var slices = new Span(head.slice(), Math.max(head.slice(), head.lastSlice()));
-    var copy = new Copy(slices, head.latestEarlier(), head.lacking(), batches);
+    var copy = new Copy(slices, head.latestEarlier(), lacking(head), batches);
     given.add(copy);
-    wanted.had().add(head.lacking(), slices.first(), slices.last());
+    wanted.had().add(lacking(head), slices.first(), slices.last());
     bytes += copy.bytes();
     if (bytes > wanted.bytesMost()) {
       through = Math.min(through, slices.last());
