@@ -147,6 +147,7 @@ function chainView(load) {
 
 /** @param {Shown} shown @param {HTMLElement} exportTrouble */
 function drawHeading({ report, gapId }, exportTrouble) {
+  const pattern = html("code", {}, report.missing);
   return [
     html(
       "div",
@@ -167,7 +168,9 @@ function drawHeading({ report, gapId }, exportTrouble) {
     !report.complete && note(incomplete(report)),
     report.neverMatched === true &&
       report.matches.length === 0 &&
-      note("No event has ever matched ", html("code", {}, report.missing), ". Is it misspelt?"),
+      (isSuspect
+        ? note("No event had matched ", pattern, " by then. It is misspelt, or the gap hid them.")
+        : note("No event has ever matched ", pattern, ". Is it misspelt?")),
   ];
 }
 

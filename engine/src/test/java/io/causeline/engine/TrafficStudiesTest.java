@@ -23,9 +23,12 @@ import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Maps and suggestions from flows in which a shipment has its payment captured, and is released.
@@ -40,6 +43,10 @@ class TrafficStudiesTest {
   record Due(long shipment) {}
 
   record Tick() {}
+
+  record Screen(long shipment) {}
+
+  record Cleared(long shipment) {}
 
   /** What a flow does about its payment. */
   private enum Payment {
@@ -187,6 +194,52 @@ class TrafficStudiesTest {
     assertThat(first.kind()).isEqualTo(Kind.EXCEPTION);
     assertThat(first.rule()).isEqualTo("ack-before-due");
     assertThat(first.evidence().get(0)).contains("2 had it the other way round");
+  }
+
+  /** The shipment asks the bank and customs at once. The mended one releases after both answers. */
+  private void playJoin(IntPredicate customsIsSlow, boolean isMended) {
+    scene.pass(ofSeconds(1));
+    Entity bank = scene.west.start("Bank", 0);
+    Entity customs = scene.west.start("Customs", 0);
+    Entity dock = scene.east.start("Dock", 0);
+    for (int id = 1; id <= FLOWS; id++) {
+      Entity shipment = scene.east.start("Shipment", id);
+      Sent screen = shipment.receives(scene.fromOutside(new Book(id))).sends(new Screen(id));
+      Sent capture = shipment.sends(new Capture(id));
+      Sent cleared = customs.receives(screen).sends(new Cleared(id));
+      Sent ack = bank.receives(capture).sends(new Ack(id));
+      for (Sent answer : customsIsSlow.test(id) ? List.of(ack, cleared) : List.of(cleared, ack)) {
+        shipment.receives(answer);
+        if (answer.equals(isMended && customsIsSlow.test(id) ? cleared : ack)) {
+          dock.receives(shipment.sends(new Release(id)));
+        }
+      }
+      scene.pass(ofMillis(100));
+    }
+    scene.pass(ofSeconds(20));
+  }
+
+  @ParameterizedTest(name = "it is late in one flow of {0}")
+  @ValueSource(ints = {30, 3, 1})
+  void theAnswerThatAJoinDoesNotWaitForIsItsOnlyRace(int period) {
+    playJoin(id -> id % period == 0, false);
+
+    assertThat(suggest("shipment").proposals())
+        .filteredOn(it -> it.kind() != Kind.ALWAYS)
+        .extracting(Proposal::rule, Proposal::kind)
+        .containsExactly(tuple("cleared-before-release", Kind.RACE));
+  }
+
+  @ParameterizedTest(name = "one is late in one flow of {0}")
+  @ValueSource(ints = {30, 3, 1, 1_000})
+  void aJoinThatWaitsHasARuleForEachAnswerAndNoneForTheirOrder(int period) {
+    playJoin(id -> id % period == 0, true);
+
+    assertThat(suggest("shipment").proposals())
+        .allMatch(it -> it.kind() == Kind.ALWAYS)
+        .extracting(Proposal::rule)
+        .contains("cleared-before-release", "ack-before-release")
+        .doesNotContain("cleared-before-ack", "ack-before-cleared");
   }
 
   @Test

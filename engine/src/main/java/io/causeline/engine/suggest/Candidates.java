@@ -43,6 +43,7 @@ final class Candidates {
   record Candidate(Pair pair, Kind kind) {}
 
   private final FlowTable table;
+  private final Joins joins;
   private final List<Pair> back = new ArrayList<>();
   private final List<Pair> ahead = new ArrayList<>();
   private final Map<List<Happening>, Pair> backByEnds = new HashMap<>();
@@ -54,6 +55,7 @@ final class Candidates {
   Candidates(FlowTable table, Runnable betweenSteps) {
     this.table = table;
     table.happenings.stream().filter(table::isAnswer).forEach(answers::add);
+    joins = new Joins(table, answers);
     for (Happening trigger : table.happenings) {
       betweenSteps.run();
       for (Happening other : table.happenings) {
@@ -69,7 +71,9 @@ final class Candidates {
 
   private void compare(Happening trigger, Happening other) {
     Pair before = table.lookingBack(trigger, other);
-    if (isUsual(before)) {
+    if (joins.isLuck(before)) {
+      return;
+    } else if (isUsual(before)) {
       back.add(before);
       backByEnds.put(List.of(trigger, other), before);
     } else if (answers.contains(other) && (other.kind() != null || !table.isOfSeveral(other))) {
@@ -92,9 +96,14 @@ final class Candidates {
         Stream.concat(back.stream(), ahead.stream())
             .filter(it -> it.ordered < it.triggers && it.isNearlyAll(it.ordered))
             .toList();
-    List<Pair> races =
-        cover(rarelyBroken.stream().filter(it -> 2 * it.racing() >= it.triggers - it.ordered));
-    races.addAll(usualRaces());
+    List<Pair> unawaited = joins.waits.stream().filter(it -> it.ordered < it.triggers).toList();
+    List<Pair> races = cover(unawaited.stream().filter(it -> it.isNearlyAll(it.ordered)));
+    races.addAll(
+        cover(rarelyBroken.stream().filter(it -> 2 * it.racing() >= it.triggers - it.ordered)));
+    races.addAll(oftenUnawaited(unawaited));
+    usualRaces().stream()
+        .filter(it -> unawaited.stream().noneMatch(wait -> isAbout(it, wait.other)))
+        .forEach(races::add);
     List<Pair> exceptions =
         cover(rarelyBroken.stream().filter(it -> 2 * it.reversed >= it.triggers - it.ordered));
     exceptions.addAll(
@@ -125,6 +134,24 @@ final class Candidates {
             (kind, pairs) ->
                 all.put(kind, pairs.stream().map(it -> new Candidate(it, kind)).toList()));
     return all;
+  }
+
+  /** One for each answer, with the step that comes soonest. */
+  private static Collection<Pair> oftenUnawaited(List<Pair> waits) {
+    return waits.stream()
+        .filter(it -> !it.isNearlyAll(it.ordered))
+        .collect(
+            Collectors.toMap(
+                it -> it.other,
+                it -> it,
+                BinaryOperator.minBy(Comparator.comparingDouble(Pair::meanDistance)),
+                LinkedHashMap::new))
+        .values();
+  }
+
+  /** Whether a race has an answer, or the request for it, at either end. */
+  private boolean isAbout(Pair race, Happening answer) {
+    return race.trigger.equals(answer) || race.other.equals(answer) || causes(race.other, answer);
   }
 
   /**

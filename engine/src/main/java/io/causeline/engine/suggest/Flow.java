@@ -55,6 +55,16 @@ final class Flow {
     return placeOf(id) >= 0;
   }
 
+  /** Whether some cause of an event is an earlier event, or comes after that. */
+  boolean hasCauseSince(int event, int earlier) {
+    long causes = get(event).causes;
+    return causes != 0 && ((causes | get(last(causes)).after) & 1L << earlier) != 0;
+  }
+
+  static int first(long set) {
+    return Long.numberOfTrailingZeros(set);
+  }
+
   static int last(long set) {
     return Long.SIZE - 1 - Long.numberOfLeadingZeros(set);
   }

@@ -14,8 +14,7 @@ import java.util.stream.Collectors;
 final class FlowTable {
   private static final int HAPPENINGS_MOST = 120;
 
-  /** A kind of event begins flows if this share of it has nothing earlier. */
-  private static final double FIRST_NEARLY_ALWAYS = 0.95;
+  private static final double NEARLY_ALWAYS = 0.95;
 
   final List<Flow> flows;
 
@@ -81,7 +80,7 @@ final class FlowTable {
           .distinct()
           .forEach(what -> firstAndAll.computeIfAbsent(what, unused -> new int[2])[1]++);
     }
-    firstAndAll.values().removeIf(it -> it[0] < FIRST_NEARLY_ALWAYS * it[1]);
+    firstAndAll.values().removeIf(it -> it[0] < NEARLY_ALWAYS * it[1]);
     List<Flow> whole =
         all.stream().filter(it -> firstAndAll.containsKey(it.get(0).what())).toList();
     return whole.isEmpty() ? all : whole;
@@ -200,6 +199,42 @@ final class FlowTable {
       }
     }
     return 2 * answers > all;
+  }
+
+  /** Whether one actor mostly has both answers, and asked for neither after it had the other. */
+  boolean areAwaitedTogether(Happening one, Happening other) {
+    long[] ones = setsOf(one);
+    long[] others = setsOf(other);
+    int together = 0;
+    int all = 0;
+    for (int number = 0; number < ones.length; number++) {
+      if (ones[number] != 0 && others[number] != 0) {
+        Flow flow = flows.get(number);
+        int first = Flow.first(ones[number] | others[number]);
+        int second = Math.max(Flow.first(ones[number]), Flow.first(others[number]));
+        boolean isOneActors = flow.get(first).actor() == flow.get(second).actor();
+        together += isOneActors && !flow.hasCauseSince(second, first) ? 1 : 0;
+        all++;
+      }
+    }
+    return together >= Candidates.TRIGGERS_LEAST && together >= NEARLY_ALWAYS * all;
+  }
+
+  /** Whether the nearest cause of such an event is nearly always one of two others. */
+  boolean isNextAfter(Happening what, Happening one, Happening other) {
+    long[] own = setsOf(what);
+    long[] ones = setsOf(one);
+    long[] others = setsOf(other);
+    int next = 0;
+    int all = 0;
+    for (int number = 0; number < own.length; number++) {
+      if (own[number] != 0) {
+        long causes = flows.get(number).get(Flow.first(own[number])).causes();
+        next += (Long.highestOneBit(causes) & (ones[number] | others[number])) != 0 ? 1 : 0;
+        all++;
+      }
+    }
+    return next > 0 && next >= NEARLY_ALWAYS * all;
   }
 
   /**
