@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,5 +46,49 @@ class SequenceTest {
 
     assertThat(scene.reports()).hasSize(reports);
     assertThat(scene.counts("r").held()).isEqualTo(1 - reports);
+  }
+
+  private static final String SOON =
+      "rule r { never any sends Ack(shipment: s) then Dock sends Release(shipment: s) within 10s }";
+
+  @ParameterizedTest(name = "{0} s after a loss")
+  @CsvSource({"5, 1", "15, 0"})
+  void aLossLeavesOnlyItsWindowUnchecked(int seconds, int unchecked) throws RuleException {
+    var scene = new Scene(SOON);
+    scene.east.associatesWith(scene.west);
+    scene.pass(ofSeconds(20));
+    scene.west.declaresLoss("a hook broke");
+    scene.pass(ofSeconds(seconds));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.counts("r").unchecked()).isEqualTo(unchecked);
+  }
+
+  @Test
+  void aWindowFreesItsEvents() throws RuleException {
+    var scene = new Scene(SOON);
+    scene.pass(ofSeconds(2));
+    scene.east.start("Dock", 1).wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(5));
+    assertThat(scene.engine.stateBytes()).isPositive();
+
+    scene.pass(ofSeconds(10));
+    assertThat(scene.engine.stateBytes()).isZero();
+  }
+
+  @Test
+  void aCloseCallIsUnchecked() throws RuleException {
+    var scene = new Scene(SOON);
+    scene.west.statesClockError(ofMillis(200));
+    scene.pass(ofSeconds(2));
+    Scene.Entity dock = scene.east.start("Dock", 1);
+    dock.receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7)));
+    scene.pass(ofMillis(10_100));
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps()).extracting(Gap::cause).containsExactly(Cause.CLOSE_CALL);
   }
 }

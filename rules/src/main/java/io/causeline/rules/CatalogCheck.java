@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import io.causeline.rules.syntax.RulesParser.ThenContext;
 import io.causeline.rules.RuleException.Problem;
 import io.causeline.rules.classes.Spelling;
 import io.causeline.rules.syntax.RulesParser;
@@ -232,7 +233,7 @@ public final class CatalogCheck {
 
   private static boolean isForbidden(PatternContext pattern) {
     ParserRuleContext part = pattern.getParent().getParent();
-    return part instanceof NeverContext
+    return (part instanceof ThenContext ? part.getParent() : part) instanceof NeverContext
         || (part instanceof ClauseContext clause && clause.negation != null);
   }
 

@@ -41,8 +41,10 @@ public final class Explanation {
         lines.add("  services: " + String.join(", ", rule.services().names()));
       }
       lines.add("  trigger: " + rule.trigger().text());
-      for (Selector earlier : rule.when().subList(0, rule.when().size() - 1)) {
-        lines.add("    keeps each " + earlier.text() + " " + lifetime(rule, Clause.NONE));
+      for (int at = 0; at < rule.thenMicros().size(); at++) {
+        long kept = rule.lookBackMicros(at);
+        String lifetime = lifetime(rule, kept == Clause.FOREVER ? Clause.NONE : kept);
+        lines.add("    keeps each " + rule.when().get(at).text() + " " + lifetime);
       }
       for (Clause clause : rule.clauses()) {
         lines.add("  clause " + clause.number() + ": " + clause.text());
@@ -75,11 +77,11 @@ public final class Explanation {
                 + ": quoted text has a decomposed accent or a variant character, and equals only"
                 + " text that is spelt the same way. If that is not meant, save the file in Unicode's NFC");
       }
-      if (rule.when().size() > 1 && !freesKeys(rule)) {
+      if (rule.lookBackMicros(0) == Clause.FOREVER && !freesKeys(rule)) {
         warnings.add(
             rule.name()
                 + ": unbounded look-back: the earlier events of 'when' are kept for the whole run."
-                + " Add a history with 'until'");
+                + " Give each 'then' a 'within', or add a history with 'until'");
       }
       for (Selector selector : rule.selectors()) {
         if (hasTrailingCondition(selector)) {

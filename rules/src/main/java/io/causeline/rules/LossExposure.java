@@ -14,11 +14,11 @@ public final class LossExposure {
   public static List<String> notes(RuleSet rules) {
     List<String> notes = new ArrayList<>();
     for (Rule rule : rules.rules()) {
-      if (rule.when().size() > 1 && rule.history() == null) {
+      if (rule.lookBackMicros(0) == Clause.FOREVER && rule.history() == null) {
         notes.add(
             rule.name()
                 + ": after a loss, the last event of a 'then' is unchecked for good wherever the earlier ones were not seen."
-                + " Say where a key begins, with 'history from'");
+                + " Give each 'then' a 'within', or say where a key begins, with 'history from'");
       }
       for (Clause clause : rule.clauses()) {
         String note = note(rule, clause);

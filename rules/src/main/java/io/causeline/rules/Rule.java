@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param variables names by index: those of {@code when} first, then the history's own, then each
  *     clause's
  * @param when the sequence of events; the last is the trigger
+ * @param thenMicros for each event before the trigger, how soon the next must come, or {@link
+ *     Clause#NONE}
  * @param whenTokens the {@code when} without comments or spacing, for report ids
  * @param fingerprint changes when the rule's tokens, or a declaration that it uses, change
  * @param clauseFingerprints in the clauses' order. Each changes only with its clause, the {@code
@@ -26,6 +28,7 @@ public record Rule(
     int whenVariableCount,
     @Nullable History history,
     List<Selector> when,
+    List<Long> thenMicros,
     String whenTokens,
     List<Clause> clauses,
     String fingerprint,
@@ -37,11 +40,20 @@ public record Rule(
   public Rule {
     variables = List.copyOf(variables);
     when = List.copyOf(when);
+    thenMicros = List.copyOf(thenMicros);
     clauses = List.copyOf(clauses);
   }
 
   public Selector trigger() {
     return when.get(when.size() - 1);
+  }
+
+  /** How long before the trigger an event of {@code when} can lie, or {@link Clause#FOREVER}. */
+  public long lookBackMicros(int event) {
+    List<Long> windows = thenMicros.subList(event, thenMicros.size());
+    return windows.contains((long) Clause.NONE)
+        ? Clause.FOREVER
+        : windows.stream().mapToLong(Long::longValue).sum();
   }
 
   public Services services() {

@@ -4,6 +4,8 @@ import io.causeline.rules.syntax.RulesParser.ClauseContext;
 import io.causeline.rules.syntax.RulesParser.HistoryContext;
 import io.causeline.rules.syntax.RulesParser.RuleBlockContext;
 import io.causeline.rules.syntax.RulesParser.SelectorContext;
+import io.causeline.rules.syntax.RulesParser.ThenContext;
+import io.causeline.rules.syntax.RulesParser.WindowContext;
 import io.causeline.wire.CapturePlan;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -30,6 +32,7 @@ final class RuleBlockCompiler {
   private final Unmonitored unmonitored;
   private final Scope whenScope = new Scope();
   private final List<Selector> when = new ArrayList<>();
+  private final List<Long> thenMicros = new ArrayList<>();
 
   RuleBlockCompiler(
       Source source, List<CapturePlan.Kind> kinds, Hashing hashing, Unmonitored unmonitored) {
@@ -76,6 +79,7 @@ final class RuleBlockCompiler {
             whenVariableCount,
             history,
             when,
+            thenMicros,
             source.tokens(trigger(syntax)),
             clauses,
             "",
@@ -100,6 +104,7 @@ final class RuleBlockCompiler {
         whenVariableCount,
         history,
         when,
+        thenMicros,
         rule.whenTokens(),
         clauses,
         fingerprint,
@@ -121,6 +126,13 @@ final class RuleBlockCompiler {
   /** The part that holds the trigger's events. */
   static ParserRuleContext trigger(RuleBlockContext syntax) {
     return syntax.never() != null ? syntax.never() : syntax.when();
+  }
+
+  private static List<SelectorContext> events(RuleBlockContext syntax) {
+    return Stream.concat(
+            trigger(syntax).getRuleContexts(SelectorContext.class).stream(),
+            trigger(syntax).getRuleContexts(ThenContext.class).stream().map(ThenContext::selector))
+        .toList();
   }
 
   private List<Integer> commonVariables() {
@@ -146,10 +158,10 @@ final class RuleBlockCompiler {
     PatternCompiler patterns = new PatternCompiler(source, hashing, whenScope);
     Set<Integer> bound = new TreeSet<>();
     for (SelectorContext step :
-        source.atMost(
-            Limits.SEQUENCE,
-            "events in a sequence",
-            trigger(syntax).getRuleContexts(SelectorContext.class))) {
+        source.atMost(Limits.SEQUENCE, "events in a sequence", events(syntax))) {
+      if (step.getParent() instanceof ThenContext then) {
+        thenMicros.add(then.window() == null ? Clause.NONE : micros(then.window()));
+      }
       Selector selector = patterns.selector(step, bound);
       Set<Integer> partial = selector.everBound();
       partial.removeAll(selector.alwaysBound());
@@ -158,6 +170,15 @@ final class RuleBlockCompiler {
       }
       bound.addAll(selector.everBound());
       when.add(selector);
+    }
+  }
+
+  private long micros(WindowContext window) {
+    try {
+      return Durations.micros(window.NUMBER().getText(), window.unit.getText());
+    } catch (IllegalArgumentException e) {
+      source.problem(window, "the window of a 'then' is a time: " + e.getMessage());
+      return Clause.NONE;
     }
   }
 

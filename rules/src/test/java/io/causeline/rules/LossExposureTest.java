@@ -41,6 +41,7 @@ class LossExposureTest {
     String rule = "never any sends Go(id: s) then any sends Ack(id: s)";
     assertThat(notes(rule)).singleElement().asString().contains("'history from'");
     assertThat(notes(HISTORY + rule)).isEmpty();
+    assertThat(notes(rule + " within 5s")).isEmpty();
   }
 
   @Test

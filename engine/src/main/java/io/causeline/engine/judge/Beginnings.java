@@ -143,7 +143,7 @@ final class Beginnings {
       }
       work++;
       key.budget.spend(1);
-      Answer answer = link.matches.and(before(link.cell, later));
+      Answer answer = link.matches.and(leadsTo(link, later));
       if (answer != Answer.NO) {
         if (link.way == null) {
           link.way = link.after == null ? Way.EMPTY : wayTo(link.after, link.cell);
@@ -171,10 +171,12 @@ final class Beginnings {
     return clock - early <= row.clock(later) + key.skewSince(row.clock(later));
   }
 
-  private Answer before(int earlier, int later) {
-    Answer answer = orders.before(trigger, earlier, later, null);
-    doubt(answer == Answer.UNKNOWN ? orders.doubt : null);
-    return answer;
+  private Answer leadsTo(Link link, int later) {
+    Answer inTime = orders.followsInTime(trigger.check, link.slot, link.cell, later);
+    Answer inOrder = inTime == Answer.NO ? inTime : orders.before(trigger, link.cell, later, null);
+    Answer both = inOrder.and(inTime);
+    doubt(both != Answer.UNKNOWN ? null : inTime == Answer.YES ? orders.doubt : Doubt.CLOCK);
+    return both;
   }
 
   private void doubt(@Nullable Doubt more) {

@@ -1,5 +1,8 @@
 package io.causeline.engine.judge;
 
+import io.causeline.rules.Clause;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.plan.Check;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
@@ -291,6 +294,20 @@ final class Orders {
   long skewBetween(int a, int b) {
     long since = Math.min(row.clock(a), row.clock(b));
     return key.coverage.nodeClocks.skewBetween(row.id(a), row.id(b), since);
+  }
+
+  /** Whether two events are at most so far apart. No clock's error is above {@code skewMost}. */
+  Answer areWithin(int a, int b, long micros, long skewMost) {
+    long excess = Math.abs(row.clock(a) - row.clock(b)) - micros;
+    long atMost = excess + key.coverage.standstills.between(row.clock(a), row.clock(b));
+    long skew = atMost <= -skewMost ? skewMost : skewBetween(a, b);
+    return atMost <= -skew || excess > skew ? Answer.of(excess <= 0) : Answer.UNKNOWN;
+  }
+
+  /** The same for the window of the {@code then} that follows one slot of a sequence. */
+  Answer followsInTime(Check check, Slot slot, int earlier, int later) {
+    long micros = check.rule.thenMicros().get(check.earlier.indexOf(slot));
+    return micros == Clause.NONE ? Answer.YES : areWithin(earlier, later, micros, key.skewSince(0));
   }
 
   /** Whether the clocks show an event to be earlier than any end that may close a window. */

@@ -374,12 +374,8 @@ final class RelationCounter {
     Check check = trial.check;
     long clock = row.clock(cell);
     if (check.hasTime) {
-      long excess = Math.abs(clock - trial.clock) - check.clause.withinMicros();
-      long atMost = excess + key.coverage.standstills.between(clock, trial.clock);
-      long skew = atMost <= -trial.skew ? trial.skew : orders.skewBetween(cell, trial.cell);
-      return atMost <= -skew || excess > skew
-          ? Answer.of(excess <= 0)
-          : unsure(Answer.UNKNOWN, Doubt.CLOCK);
+      Answer within = orders.areWithin(cell, trial.cell, check.clause.withinMicros(), trial.skew);
+      return within == Answer.UNKNOWN ? unsure(within, Doubt.CLOCK) : within;
     }
     if (!check.closesWithHistory || check.historyUntil == null) {
       return Answer.YES;

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.rules.Clause;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
@@ -191,7 +192,11 @@ final class Trials {
 
   private void doubtUnseenBeginnings(Check check, int cell) {
     for (Slot slot : check.earlier) {
-      long from = key.earliest(check, slot, key.skewSince(0));
+      long skew = key.skewSince(0);
+      long from = key.earliest(check, slot, skew);
+      if (slot.lookBack != Clause.FOREVER) {
+        from = Math.max(from, row.clock(cell) - slot.lookBack - skew);
+      }
       doubt = doubt != null ? doubt : key.unseen(check, cell, slot, from, row.clock(cell));
       doubt = Doubt.first(doubt, key.unconfirmed(check, slot, from, cell));
       if (doubt == null

@@ -162,7 +162,8 @@ public final class Plan {
       for (Selector selector : rule.when()) {
         Slot.Part part =
             when.size() == rule.when().size() - 1 ? Slot.Part.TRIGGER : Slot.Part.EARLIER;
-        when.add(slot(prefix + "when" + when.size(), part, selector, filing, Clause.FOREVER));
+        long kept = part == Slot.Part.EARLIER ? rule.lookBackMicros(when.size()) : Clause.FOREVER;
+        when.add(slot(prefix + "when" + when.size(), part, selector, filing, kept));
       }
       long lookBack =
           clause.relation().forward()

@@ -200,11 +200,9 @@ public final class RuleTrial {
     long lookBack = 0;
     for (Rule rule : fits.stream().map(Fit::rule).toList()) {
       for (Clause clause : rule.clauses()) {
-        boolean isBounded =
-            rule.history() == null
-                && rule.when().size() == 1
-                && clause.withinMicros() != Clause.NONE;
+        boolean isBounded = rule.history() == null && clause.withinMicros() != Clause.NONE;
         long own = clause.relation().forward() ? 0 : clause.withinMicros();
+        own = Math.max(own, rule.lookBackMicros(0));
         lookBack = Math.max(lookBack, isBounded ? own : Clause.FOREVER);
       }
     }

@@ -70,6 +70,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addLateNodes(seed, twists);
     Twist.addLongMailboxes(seed, twists);
     Twist.addScopes(seed, twists);
+    Twist.addTimedSequences(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }

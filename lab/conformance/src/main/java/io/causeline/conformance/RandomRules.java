@@ -87,13 +87,15 @@ final class RandomRules {
     }
     List<String> sequence = new ArrayList<>();
     int length = twists.contains(Twist.HOT_KEY) ? 1 : dice.pick(1, 1, 1, 1, 1, 2, 2, 3);
-    for (int left = length; left > 0; left--) {
+    boolean isTimed = twists.contains(Twist.TIMED_SEQUENCES);
+    for (int left = isTimed ? Math.max(2, length) : length; left > 0; left--) {
       var variables =
           new Variables(
               history || dice.percent(75) ? "x" : "",
               dice.percent(35) ? dice.pick("y", "y", "z") : "",
               dice.percent(20) ? "a" : "");
-      sequence.add(selector(variables, "", whenVariables));
+      String window = isTimed && !sequence.isEmpty() && dice.percent(85) ? " within " + time() : "";
+      sequence.add(selector(variables, "", whenVariables) + window);
     }
     if (twists.contains(Twist.NOTES) && dice.percent(25)) {
       return text + "  never " + String.join(" then ", sequence) + "\n}\n";

@@ -142,7 +142,12 @@ enum Twist {
    * Nodes are of several services, and the rules apply to two. An unrelated node of another service
    * says that it hosts entities.
    */
-  SCOPES(false);
+  SCOPES(false),
+  /** Every trigger is a sequence, and most of its events have a window. */
+  TIMED_SEQUENCES(false);
+
+  /** The trillion seeds from here on draw {@link #TIMED_SEQUENCES}. */
+  static final long FIRST_TIMED = 17_000_000_000_000L;
 
   /** The trillion seeds from here on draw {@link #SCOPES}. */
   static final long FIRST_SCOPE = 11_000_000_000_000L;
@@ -195,7 +200,8 @@ enum Twist {
           BACKLOG,
           LATE_NODES,
           LONG_MAILBOXES,
-          SCOPES);
+          SCOPES,
+          TIMED_SEQUENCES);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, STUCK_STEPS);
@@ -390,6 +396,13 @@ enum Twist {
   static void addBacklog(long seed, Set<Twist> twists) {
     if (new Dice(seed, "backlog").percent(50) && twists.remove(FULL_LOG)) {
       twists.add(BACKLOG);
+    }
+  }
+
+  static void addTimedSequences(long seed, Set<Twist> twists) {
+    if (seed >= FIRST_TIMED && seed < FIRST_TIMED + 1_000_000_000_000L) {
+      twists.remove(HOT_KEY);
+      twists.add(TIMED_SEQUENCES);
     }
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event that ends a rule's {@code when}, with one set of values for its variables.
  *
- * @param real MAYBE if a condition could not be evaluated
+ * @param real MAYBE if a condition could not be evaluated, or a window was a close call
  * @param earlier the other events of one sequence that makes it a trigger
  */
 record Trigger(int event, @Nullable Object[] bindings, Answer real, List<Integer> earlier) {

@@ -1,5 +1,6 @@
 package io.causeline.verifier;
 
+import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
 import io.causeline.verifier.KeyIndex.Slice;
@@ -67,7 +68,9 @@ final class Triggers {
         for (int i = slice.to() - 1; i >= slice.from() && !isFound(match); i--) {
           int candidate = next.event(i);
           for (Match longer : next.matcher.matches(candidate, match.bindings())) {
-            if (!isFound(longer) && desk.order().before(candidate, event)) {
+            if (!isFound(longer)
+                && inTime(path.size(), candidate, event) != Answer.NO
+                && desk.order().before(candidate, event)) {
               earlierEvents.add(candidate);
               extend(candidate, longer);
               earlierEvents.remove(earlierEvents.size() - 1);
@@ -76,6 +79,13 @@ final class Triggers {
         }
       }
       path.remove(path.size() - 1);
+    }
+
+    /** Whether an event, so many places before the trigger, is followed soon enough by the next. */
+    private Answer inTime(int places, int event, int next) {
+      long within = rule.thenMicros().get(earlier.size() - places);
+      long apart = Math.abs(desk.run().recordedAt(next) - desk.run().recordedAt(event));
+      return within == Clause.NONE ? Answer.YES : Answer.atMost(apart, within, desk.tolerance());
     }
 
     /** True if every variable has its value, and those values are known to make a trigger. */
@@ -92,6 +102,9 @@ final class Triggers {
       Answer real = Answer.YES;
       for (Match match : path) {
         real = real.and(match.condition(bindings));
+      }
+      for (int at = 0, next = trigger; at < earlierEvents.size(); next = earlierEvents.get(at++)) {
+        real = real.and(inTime(at + 1, earlierEvents.get(at), next));
       }
       if (real != Answer.NO) {
         var made = new Trigger(trigger, bindings, real, List.copyOf(earlierEvents));

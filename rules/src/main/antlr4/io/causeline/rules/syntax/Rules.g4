@@ -17,8 +17,9 @@ ruleBlock   : shadow='shadow'? 'rule' ruleName
               '{' (labels | unmonitored)* history? (when clause+ | never) labels* '}' ;
 ruleName    : (word | NUMBER | '-')+ ;
 history     : 'history' 'from' from=selector ('until' until=selector)? ;
-when        : 'when' selector ('then' selector)* ;
-never       : 'never' selector ('then' selector)* ;
+when        : 'when' selector then* ;
+never       : 'never' selector then* ;
+then        : 'then' selector ('within' window)? ;
 clause      : 'must' negation='not'? relation count? selector modifier* ;
 relation    : verb='cause'
             | 'be' (verb=('preceded' | 'caused' | 'followed') 'by' | verb='concurrent' 'with') ;
