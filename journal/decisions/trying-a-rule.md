@@ -42,7 +42,7 @@ It now spills to a scratch file. A unit test covers that, but the run has not be
 
 - The engine judges triggers from before a rule's installation. So the time before the tried one runs under a plan with no triggers.
 - Chains cost far more than verdicts: 8,227 violations took 57 s of processor time, and 1.7 s if all held. So only a rule's first 300 get one.
-- The archive dropped empty pieces, though they can declare a loss. It now keeps those. **Archives of 0.7.0 and before still lack them**, and a trial does not fill them in from the ledger.
+- The archive dropped empty pieces, though they can declare a loss. It now keeps those. [In older archives an idle node counts as lost](../bugs/upgrades/trial-on-an-old-archive.md).
 
 ## What is open
 
@@ -51,5 +51,5 @@ It now spills to a scratch file. A unit test covers that, but the run has not be
 - A receive that no installed rule names can have the time of its step's first send or end. A reply inside `allOf` may have no receive at all.
 - Editing the clause that covers a send makes that send's past unavailable.
 - A trial's gaps use the live wording, such as "before the rule was installed", where they mean before the records began.
-- A suspect just after a `show` was installed asked whether its pattern was misspelt. The command now says that the gap may have hidden the matches. The page still asks.
+- A suspect just after a `show` was installed asked whether its pattern was misspelt. The command and the page now say that the gap may have hidden the matches.
 - Events that users could not write are not begun: a Kafka commit, a deletion of durable state, "this very actor", a given entity's child, and a window on `then`.

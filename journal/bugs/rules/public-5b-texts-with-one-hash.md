@@ -43,6 +43,7 @@ The code has two jobs. It routes and indexes, where a collision costs nothing an
 
 **The upgrade.** The 20 false reports above came from rows that were made without the secret. So the secret begins only at a version of the rules in which every clause starts afresh, just as a new hash key does. A new cluster has it from its first rules.
 Restarting all clauses at the upgrade would have blinded every long window for a bug that needs made-up keys, and `store-3` demands that those survive.
+That left upgraded clusters unguarded, so [old rows are now dropped, key by key](public-5d-entities-with-one-hash.md#the-fix-an-old-row-proves-only-absence).
 
 **Cost.** In a loop on one core of a busy machine, guarding a key took 16 ns for 7 characters and 30 ns for a UUID. `Keys.code` of that UUID took 66 ns in the same loop. It is paid for each matched event, and not for keys of one whole number.
 

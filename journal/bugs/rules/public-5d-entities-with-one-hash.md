@@ -35,8 +35,6 @@ The cluster's id is secret only from those who choose entities' ids. Whoever can
 
 **Cost.** One polynomial for each entity in each batch, which the earlier entry measured at 16 to 30 ns, and one multiplication for each record of an unsharded persistent actor.
 
-**What is left.** Rows from before 0.8.0 do not hold their keys, so two runs whose keys share a code left the same checkpoint. Keys get their secret only once all clauses start afresh.
-
 **Tests.** `lab/finds/run public-5d`, and `CraftedKeysTest`.
 
 ## Can an upgraded cluster guard its new rows?
@@ -44,7 +42,7 @@ The cluster's id is secret only from those who choose entities' ids. Whoever can
 **Its old rows cannot be guarded.** Take two runs under 0.7.0. In one, key A has had its `Ack`. In the other, key B has, which shares A's hash. Both leave the same checkpoint.
 After the upgrade A's `Release` comes. It holds in the first run and is a violation in the second. Only a gap for every old row would be right in both, and that is `rules clear`.
 
-**Its new rows could be, and are not.** We weighed these on paper, and built none.
+**Its new rows could be.** At first we weighed these on paper, and built none.
 
 | Way | Why not |
 |---|---|
@@ -54,4 +52,27 @@ After the upgrade A's `Release` comes. It holds in the first run and is a violat
 | Run each old clause beside a guarded twin, and hand its triggers over after one window | It does not end for a clause with a `history` |
 | Start all clauses afresh at the upgrade | It is one line, and sound. It blinds every long window of every cluster once, which store-3 forbids |
 
-So the bug stays listed for clusters that come from 0.7.0 or earlier and whose keys an attacker chooses. The second way is the one to build.
+We then thought the second way the one to build. That was wrong: like the third and fourth, it still trusts each old row, and so leaves the wrong answer above for as long as one lives.
+
+## The fix: an old row proves only absence
+
+An old row cannot say whose events it holds. But **the lack of one is exact**: a key with no row under its public hash had no event. So every cluster now has the secret, and `UnguardedRows` empties each checkpoint of 0.7.0 or earlier.
+
+| In the old checkpoint | Afterwards |
+|---|---|
+| An open match | It is unchecked, under a gap that names the upgrade |
+| A key's earlier events | A trigger of that key that looks back to their time is unchecked, unless a later event decides it |
+| No row for a key | It is judged in full, so store-3's new keys are still reported |
+| Losses, clocks, counts and entities' homes | They are kept |
+
+The keys are noted by the upper half of their hash, which the secret leaves alone. That was unsound as a way to *find* a row, and is sound as a way to *doubt* one. A stranger's match costs a gap for at most one new key in 70,000.
+They use the table of unreadable keys, so no format changed. Every later checkpoint carries it, so a partition lists 1,000 keys at most. With more, all its keys are in doubt for that time, as after a lost checkpoint.
+
+**Whole numbers are not spared,** though their hashes never collide with each other. A row does not say that its key was one, and a text can be made to share a number's hash.
+
+**What it costs.** Verdicts that rested on an old event were nearly always right, and are now gaps: `OldCheckpointsTest` went from four reports and four held to one of each.
+It costs less than it seems where applications run through the upgrade. Their old agents are refused, and that loss already lies in every window that spans it.
+
+**What went.** The ledger's `guardsKeys`, each branch for a plan with no secret, and the conversion of old rows' witnesses.
+
+**Tests.** `OldCheckpointsTest`, with the checkpoints of five releases, and `RulebookTest`.

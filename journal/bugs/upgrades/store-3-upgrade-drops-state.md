@@ -56,6 +56,8 @@ the outage's own, for races and for windows that only `until` closes, as after a
 A run on crowded cores failed with 12 "changed" reports. Each differed only in `noLossDiscounted`: the watcher of 0.5.0 parses its last page, and drops the fields that it does not know.
 So the check now changes its watcher with the monitors. Both checks then passed, with 2,251 of 2,251 and 356 of 356 reported.
 
+Since 0.8.0, old rows serve only to [show which keys had no event](../rules/public-5d-entities-with-one-hash.md#the-fix-an-old-row-proves-only-absence).
+
 ## An agent that is refused had no gap
 
 An agent of 0.2.0 that starts beside new monitors never becomes a node. It printed the refusal and the monitors logged it, but `checkedThrough` went on with no gap, so its violations were silent misses.

@@ -55,7 +55,7 @@ class RulebookTest {
 
     rulebook.follow(
         view(
-            new StoredRules(4, 400, now.sets(), now.rules(), 0, now.tags(), removed, false),
+            new StoredRules(4, 400, now.sets(), now.rules(), 0, now.tags(), removed),
             List.of(),
             900));
 
@@ -108,6 +108,16 @@ class RulebookTest {
 
   private static View view(StoredRules latest, List<StoredRules> earlier, long checkedThrough) {
     return Samples.view(1, 0, latest, earlier, List.of(), List.of(checkedThrough));
+  }
+
+  @Test
+  void theRulesOfAnEarlierReleaseHaveTheClustersSecret() {
+    View view = view(file(1, on("old", 1)), List.of(), 0);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+
+    rulebook.follow(view);
+
+    assertThat(rulebook.current().rules().keySecret()).isEqualTo(view.clusterId()).isNotZero();
   }
 
   @Test
