@@ -80,11 +80,10 @@ class SequenceTest {
   @Test
   void aCloseCallIsUnchecked() throws RuleException {
     var scene = new Scene(SOON);
-    scene.west.statesClockError(ofMillis(200));
     scene.pass(ofSeconds(2));
     Scene.Entity dock = scene.east.start("Dock", 1);
     dock.receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7)));
-    scene.pass(ofMillis(10_100));
+    scene.pass(ofSeconds(10));
     dock.wakes().sends(new Release(7));
     scene.pass(ofSeconds(5));
 

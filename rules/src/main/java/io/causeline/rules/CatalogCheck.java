@@ -1,6 +1,5 @@
 package io.causeline.rules;
 
-import io.causeline.rules.syntax.RulesParser.ThenContext;
 import io.causeline.rules.RuleException.Problem;
 import io.causeline.rules.classes.Spelling;
 import io.causeline.rules.syntax.RulesParser;
@@ -11,6 +10,7 @@ import io.causeline.rules.syntax.RulesParser.FileContext;
 import io.causeline.rules.syntax.RulesParser.KindDeclarationContext;
 import io.causeline.rules.syntax.RulesParser.NeverContext;
 import io.causeline.rules.syntax.RulesParser.PatternContext;
+import io.causeline.rules.syntax.RulesParser.ThenContext;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.FieldNames;

@@ -36,7 +36,6 @@ public record Stored(Head head, long volume, long start, long address) {
       this(slice, lastSlice, latestEarlier, lacking, spare, true);
     }
 
-
     public void write(ByteWriter out) {
       Messages.writeNodes(
           out.varint(slice).varint(lastSlice - slice).varint(latestEarlier), lacking);
@@ -50,7 +49,12 @@ public record Stored(Head head, long volume, long start, long address) {
       IntList lacking = Messages.nodes(in);
       int flags = in.int8();
       return new Head(
-          slice, lastSlice, latestEarlier, lacking, (flags & SPARE) != 0, (flags & KEEPS_NOTICES) != 0);
+          slice,
+          lastSlice,
+          latestEarlier,
+          lacking,
+          (flags & SPARE) != 0,
+          (flags & KEEPS_NOTICES) != 0);
     }
   }
 

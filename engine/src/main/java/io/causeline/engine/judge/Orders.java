@@ -1,8 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.rules.Clause;
-import io.causeline.engine.plan.Slot;
-import io.causeline.engine.plan.Check;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
@@ -12,11 +9,14 @@ import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
+import io.causeline.rules.Clause;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;

@@ -140,8 +140,11 @@ final class QuickJudge {
       int use = index.last(earlier.get(at));
       if (use == UseIndex.NO_USE
           || !matches(trial, layout, earlier.get(at), use)
-          || orders.followsInTime(trial.check, earlier.get(at), row.cellOf(use), later) != Answer.YES
           || orders.before(trial, row.cellOf(use), later, null) != Answer.YES) {
+        return false;
+      }
+      if (orders.followsInTime(trial.check, earlier.get(at), row.cellOf(use), later)
+          != Answer.YES) {
         return false;
       }
       later = row.cellOf(use);

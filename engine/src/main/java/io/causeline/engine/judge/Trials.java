@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.rules.Clause;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
@@ -11,6 +10,7 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
+import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Unmonitored;
 import java.util.ArrayList;

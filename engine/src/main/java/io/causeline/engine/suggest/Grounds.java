@@ -88,7 +88,7 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
                   ? "%s did not wait for %s, which came later on the clock in %d of %d cases. No path of the flow's own joined the two."
                       .formatted(trigger, other, pair.reversed, pair.triggers)
                   : "%s was earlier on the clock than %s in %d of %d cases. In %d of them no path of the flow's own led from one to the other."
-                      .formatted(other, trigger, pair.inTime, pair.triggers, pair.racing())
+                          .formatted(other, trigger, pair.inTime, pair.triggers, pair.racing())
                       + (pair.reversed == 0 ? "" : " In " + pair.reversed + " it came later.");
           case EXCEPTION -> order + " nearly always" + howBroken(pair) + ".";
           case ALWAYS ->

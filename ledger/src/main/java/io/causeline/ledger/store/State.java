@@ -366,10 +366,7 @@ public final class State {
     // Hashes under two keys never match, so the key may change only where no rule could meet both.
     boolean mayChangeKey = next.lastVersion() > rules.lastVersion() && next.startsAfresh();
     rules =
-        mayChangeKey
-            ? next.hashingWith(
-                roster.commonKeyPrint(next.current().keyPrint()))
-            : next;
+        mayChangeKey ? next.hashingWith(roster.commonKeyPrint(next.current().keyPrint())) : next;
     rules = rules.checkedThrough(Collections.min(head.checkedThrough));
     writing.put(Layout.RULES, rules);
     if (OldEntries.listsPeers(head.entryFormat)) {

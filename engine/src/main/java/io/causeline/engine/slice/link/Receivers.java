@@ -31,8 +31,7 @@ final class Receivers {
 
   private SecretCodes secret = new SecretCodes(0);
 
-  void beginSlice(
-      int records, long sliceEnd, boolean findsEffects, SecretCodes keySecret) {
+  void beginSlice(int records, long sliceEnd, boolean findsEffects, SecretCodes keySecret) {
     secret = keySecret;
     withEffects = findsEffects ? 1 : 0;
     if (firstOf.length < records) {

@@ -1,13 +1,13 @@
 package io.causeline.engine.slice.stored;
 
 import io.causeline.engine.archive.Stored;
+import io.causeline.engine.host.PastSlice;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.protocol.CopiesGiven;
 import io.causeline.engine.protocol.CopiesGiven.Copy;
 import io.causeline.engine.protocol.CopiesWanted;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Span;
-import io.causeline.engine.host.PastSlice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
