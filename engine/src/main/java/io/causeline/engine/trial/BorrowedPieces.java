@@ -22,12 +22,13 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pieces that a trial's engine has been given. Only the latest keep their bytes here, and a
- * search that needs another's has them fetched again. Any thread may use it.
+ * The pieces that a trial's engine has been given. The latest keep their bytes on the heap, and
+ * earlier ones in a ring. A search that needs another's has them fetched again. Any thread may use it.
  */
 final class BorrowedPieces {
   private final PastRecords records;
   private final long bytesMost;
+  private final BatchRing ring;
   private final UnaryOperator<BatchHeader> asTried;
   private final NavigableMap<Long, PastSlice> runs = new ConcurrentSkipListMap<>();
   private final Set<Long> lostSince = ConcurrentHashMap.newKeySet();
@@ -42,8 +43,12 @@ final class BorrowedPieces {
   private final class Borrowed implements Piece {
     private final BatchHeader header;
     private final boolean hasOtherNotices;
+    private final long place;
+    private final int length;
 
-    Borrowed(BatchHeader whole) {
+    Borrowed(BatchHeader whole, byte[] batch) {
+      place = ring.add(batch);
+      length = batch.length;
       header = whole.withLossesOnly();
       hasOtherNotices = header.notices().size() < whole.notices().size();
     }
@@ -64,7 +69,13 @@ final class BorrowedPieces {
 
     @Override
     public byte @Nullable [] bytes() {
-      byte[] batch = of(header.slice()).byKey.get(Stamp.record(header.node(), header.number()));
+      Held slice = onHeap(header.slice());
+      byte[] spilled = slice == null ? ring.get(place, length) : null;
+      if (spilled != null) {
+        return spilled;
+      }
+      slice = slice != null ? slice : fetch(header.slice());
+      byte[] batch = slice.byKey.get(Stamp.record(header.node(), header.number()));
       if (batch == null) {
         lostSince.add(header.slice());
       }
@@ -73,7 +84,8 @@ final class BorrowedPieces {
   }
 
   /** {@code asTried} says what a header means for these rules. */
-  BorrowedPieces(PastRecords records, long bytesMost, UnaryOperator<BatchHeader> asTried) {
+  BorrowedPieces(PastRecords records, long bytesMost, BatchRing ring, UnaryOperator<BatchHeader> asTried) {
+    this.ring = ring;
     this.records = records;
     this.bytesMost = bytesMost;
     this.asTried = asTried;
@@ -88,7 +100,7 @@ final class BorrowedPieces {
               hold(slice, batches);
               for (Stretch.Batch batch : batches) {
                 BatchHeader whole = asTried.apply(batch.header());
-                engine.ingest(new Borrowed(whole), whole);
+                engine.ingest(new Borrowed(whole, batch.bytes()), whole);
               }
             });
   }
@@ -105,13 +117,11 @@ final class BorrowedPieces {
     lostSince.removeIf(lost -> lost < slice);
   }
 
-  private Held of(long slice) {
-    synchronized (this) {
-      Held known = held.get(slice);
-      if (known != null) {
-        return known;
-      }
-    }
+  private synchronized @Nullable Held onHeap(long slice) {
+    return held.get(slice);
+  }
+
+  private Held fetch(long slice) {
     return hold(
         slice, records.read(new Span(slice, slice)).pieces().getOrDefault(slice, List.of()));
   }

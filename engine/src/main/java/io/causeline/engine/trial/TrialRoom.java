@@ -14,12 +14,16 @@ import java.util.function.Function;
  * What one trial may use.
  *
  * @param spill for the open matches and earlier events that the heap has no room for
+ * @param indexes for the indexes of earlier slices, which a search would otherwise link again
+ * @param batches for those slices' batches, which it would otherwise fetch again
  * @param executor it must start each task at once
  * @param groupOf the id that the ledger would give a report's group
  */
 public record TrialRoom(
     long heapBytes,
     StateMemory spill,
+    StateMemory indexes,
+    StateMemory batches,
     int threads,
     Executor executor,
     Function<Report, String> groupOf) {
@@ -41,6 +45,7 @@ public record TrialRoom(
             stateLeft.addAndGet(-(long) longs * Long.BYTES) < 0
                 ? spill.allocate(longs)
                 : LongBuffer.allocate(longs);
+    config.indexMemory = indexes;
     config.threads = threads;
     // An engine indexes the pieces of twice the time that it searches, and a minute.
     long indexed = part(0.12) / PIECE_BYTES / Math.max(1, liveNodes) * Slices.MICROS;

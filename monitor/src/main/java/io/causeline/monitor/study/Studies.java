@@ -52,7 +52,8 @@ public final class Studies {
   /**
    * What all studies together may use.
    *
-   * @param spillBytes the most disk in {@code folder} for one trial's state, while it runs
+   * @param spillBytes the most disk in {@code folder} for one trial's state, while it runs. It takes as
+   *     much again for the slices that it has read, if the disk has plenty
    * @param executor it must start each task at once, at a lower priority than checking has
    */
   public record Means(
@@ -104,16 +105,23 @@ public final class Studies {
         keepers.pause();
       }
       hasBegun = true;
-      Path file = means.folder.resolve("study-" + id);
-      try (var spill = new SpillingState(file, 0, means.spillBytes, around.counters())) {
+      long cached = Math.min(means.spillBytes / 2, means.folder.toFile().getUsableSpace() / 16);
+      try (var spill = scratch("state", means.spillBytes);
+          var indexes = scratch("indexes", cached);
+          var batches = scratch("batches", cached)) {
         return work.apply(
-            new TrialRoom(bytes, spill, means.threads, means.executor, ChainShape::groupId));
+            new TrialRoom(bytes, spill, indexes, batches, means.threads, means.executor, ChainShape::groupId));
       } catch (IOException noDisk) {
         throw Refusal.unavailable("this monitor cannot make a scratch file: " + noDisk);
       } finally {
         hasEnded = true;
         giveBack(bytes);
       }
+    }
+
+    private SpillingState scratch(String use, long bytes) throws IOException {
+      Path file = means.folder.resolve("study-" + id + "-" + use);
+      return new SpillingState(file, 0, bytes, around.counters());
     }
 
     boolean isWanted() {
