@@ -60,7 +60,8 @@ final class SceneStudies implements Keepers {
   }
 
   TrialRoom room() {
-    return new TrialRoom(heapBytes, spill, spill, spill, 1, task -> new Thread(task).start(), Report::rule);
+    return new TrialRoom(
+        heapBytes, spill, spill, spill, 1, task -> new Thread(task).start(), Report::rule);
   }
 
   Window last(String since) {

@@ -31,7 +31,8 @@ final class BatchRing {
   /** Returns the batch's place. */
   synchronized long add(byte[] batch) {
     int words = wordsOf(batch.length);
-    long place = next % PAGE_WORDS + words > PAGE_WORDS ? next - next % PAGE_WORDS + PAGE_WORDS : next;
+    long place =
+        next % PAGE_WORDS + words > PAGE_WORDS ? next - next % PAGE_WORDS + PAGE_WORDS : next;
     if (!isFull && place / PAGE_WORDS == pages.size()) {
       LongBuffer page = memory.allocate(PAGE_WORDS);
       isFull = page == null || !pages.add(page);

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pieces that a trial's engine has been given. The latest keep their bytes on the heap, and
- * earlier ones in a ring. A search that needs another's has them fetched again. Any thread may use it.
+ * earlier ones in a ring. A search that needs another's has them fetched again. Any thread may use
+ * it.
  */
 final class BorrowedPieces {
   private final PastRecords records;
@@ -84,7 +85,8 @@ final class BorrowedPieces {
   }
 
   /** {@code asTried} says what a header means for these rules. */
-  BorrowedPieces(PastRecords records, long bytesMost, BatchRing ring, UnaryOperator<BatchHeader> asTried) {
+  BorrowedPieces(
+      PastRecords records, long bytesMost, BatchRing ring, UnaryOperator<BatchHeader> asTried) {
     this.ring = ring;
     this.records = records;
     this.bytesMost = bytesMost;

@@ -130,7 +130,10 @@ public final class RuleTrial {
     boolean needsEveryStep = fits.stream().anyMatch(RuleTrial::needsUnwatchedRecords);
     var pieces =
         new BorrowedPieces(
-            records, room.batchBytes(), new BatchRing(room.batches()), needsEveryStep ? RuleTrial::withWiderLosses : it -> it);
+            records,
+            room.batchBytes(),
+            new BatchRing(room.batches()),
+            needsEveryStep ? RuleTrial::withWiderLosses : it -> it);
     var helpers = new Helpers(room.executor());
     config.executor = helpers;
     config.naming = names;

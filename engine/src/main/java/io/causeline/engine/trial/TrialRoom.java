@@ -38,8 +38,9 @@ public record TrialRoom(
     config.archiveBytes = part(0.05);
     config.chainBytesMax = part(0.08);
     config.sliceCellBytesMax = part(0.05);
-    config.keysMax = part(0.1) / EngineConfig.KEY_BYTES;
-    var stateLeft = new AtomicLong(part(0.25));
+    // One monitor holds the whole cluster's keys, and only their rows can go to a file.
+    config.keysMax = part(0.36) / EngineConfig.KEY_BYTES;
+    var stateLeft = new AtomicLong(part(0.05));
     config.stateMemory =
         longs ->
             stateLeft.addAndGet(-(long) longs * Long.BYTES) < 0
@@ -55,7 +56,7 @@ public record TrialRoom(
   }
 
   long batchBytes() {
-    return part(0.1);
+    return part(0.04);
   }
 
   long findingsBytes() {

@@ -16,7 +16,8 @@ class BatchRingTest {
   @ValueSource(ints = {0, 1, 3})
   void givesBackABatchAsItWasOrNotAtAll(int pages) {
     var left = new AtomicInteger(pages);
-    var ring = new BatchRing(words -> left.getAndDecrement() > 0 ? LongBuffer.allocate(words) : null);
+    var ring =
+        new BatchRing(words -> left.getAndDecrement() > 0 ? LongBuffer.allocate(words) : null);
     var random = new Random(pages);
     List<byte[]> batches = new ArrayList<>();
     List<Long> places = new ArrayList<>();

@@ -52,8 +52,8 @@ public final class Studies {
   /**
    * What all studies together may use.
    *
-   * @param spillBytes the most disk in {@code folder} for one trial's state, while it runs. It takes as
-   *     much again for the slices that it has read, if the disk has plenty
+   * @param spillBytes the most disk in {@code folder} for one trial's state, while it runs. It
+   *     takes as much again for the slices that it has read, if the disk has plenty
    * @param executor it must start each task at once, at a lower priority than checking has
    */
   public record Means(
@@ -110,7 +110,14 @@ public final class Studies {
           var indexes = scratch("indexes", cached);
           var batches = scratch("batches", cached)) {
         return work.apply(
-            new TrialRoom(bytes, spill, indexes, batches, means.threads, means.executor, ChainShape::groupId));
+            new TrialRoom(
+                bytes,
+                spill,
+                indexes,
+                batches,
+                means.threads,
+                means.executor,
+                ChainShape::groupId));
       } catch (IOException noDisk) {
         throw Refusal.unavailable("this monitor cannot make a scratch file: " + noDisk);
       } finally {
