@@ -238,7 +238,7 @@ public final class Stages {
   public ShownOverdue overdue(View view) {
     ShownOverdue shown = ShownOverdue.of(around, view, listeningSince());
     shownParts.keep(shown, view, around.ledger());
-    return shown;
+    return shownParts.orEarlier(shown, view);
   }
 
   /** It is fresher than the standing. Any thread may ask. */

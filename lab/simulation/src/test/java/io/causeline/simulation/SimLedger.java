@@ -11,6 +11,7 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
 import io.causeline.ledger.store.SimStore;
+import io.causeline.monitor.ShownOverdue;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -174,7 +175,7 @@ final class SimLedger implements AutoCloseable {
     }
     for (SimMonitor monitor : world.monitors) {
       if (monitor.running() && monitor.process != null) {
-        world.oracle.shown(monitor.process.stages.overdue(monitor.process.ledger.view()));
+        world.oracle.shown(monitor.process.ledger.show());
       }
     }
     return true;
@@ -242,6 +243,7 @@ final class SimLedger implements AutoCloseable {
     boolean hasLongRounds;
     private long contactAt;
     private long engineDueAt;
+    private long told;
     private long changesSeen;
     private View view = SimStore.beforeCatchingUp(members);
 
@@ -382,6 +384,16 @@ final class SimLedger implements AutoCloseable {
       writes.add(
           new Write(changeAt, new CompletableFuture<>(), ofEngine, ofEngine ? engineDueAt : due));
       return writes.getLast().done();
+    }
+
+    /** What a reader of this monitor would get now. */
+    private ShownOverdue show() {
+      ShownOverdue shown = Objects.requireNonNull(monitor.process).stages.overdue(view);
+      if (shown.checkedThrough() < told) {
+        throw new AssertionError("checkedThrough went back on " + monitor.name);
+      }
+      told = shown.checkedThrough();
+      return shown;
     }
 
     private long microsUntilLongRoundIsSent() {
