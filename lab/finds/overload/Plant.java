@@ -23,7 +23,7 @@ public class Plant implements ClassFileTransformer, Opcodes {
   private static final String ENGINE = "io/causeline/engine/";
   private static final Map<String, String> METHODS =
       Map.of(
-          "slice", "slice/Linker.link",
+          "slice", "slice/link/Linker.link",
           "key", "judge/Visit.run",
           "story", "story/Telling.tell",
           "reading", "story/Respondent.answer");
