@@ -49,6 +49,11 @@ record Forecast(
       return status.monitors().stream().mapToDouble(it -> of(it.figures(), figure)).sum();
     }
 
+    double lagSeconds() {
+      return status.monitors().stream().mapToDouble(it -> of(it.figures(), "lagMs")).max().orElse(0)
+          / 1e3;
+    }
+
     private static double of(Map<String, Number> figures, String name) {
       return figures.getOrDefault(name, 0).doubleValue();
     }
@@ -112,8 +117,10 @@ record Forecast(
     }
     Instant from = first.status.checkedThrough();
     Instant to = last.status.checkedThrough();
+    // The overdue gap keeps checkedThrough moving, however late the checking is.
     if (from == null
         || to == null
+        || Math.abs(last.lagSeconds() - first.lagSeconds()) > PACE_TOLERANCE * seconds
         || Math.abs(secondsBetween(from, to) - seconds) > PACE_TOLERANCE * seconds) {
       throw Refusal.unavailable(
           "checking fell behind or caught up meanwhile, so this is not what the load costs");

@@ -45,6 +45,7 @@ class ForecastTest {
     "60, takesPart, 0, was not up",
     "60, messagesCheckedTotal, 0, no message",
     "60, archiveStopped, 1, no room",
+    "60, lagMs, 19000, fell behind",
     "40, stateBytes, 0, fell behind",
     "80, stateBytes, 0, caught up"
   })
