@@ -100,7 +100,7 @@ public final class Campaign {
             core ->
                 CompletableFuture.runAsync(
                     () -> {
-                      for (int at; (at = next.getAndIncrement()) < seeds.length; ) {
+                      for (int at; campaign.goesOn() && (at = next.getAndIncrement()) < seeds.length; ) {
                         campaign.runWithLimit(Case.of(seeds[at]), test, runners);
                       }
                     },
@@ -135,6 +135,10 @@ public final class Campaign {
       }
     }
     add(drawn, result.join());
+  }
+
+  private synchronized boolean goesOn() {
+    return failures.isEmpty() || !Boolean.getBoolean("causeline.untilFailure");
   }
 
   private static Thread daemon(Runnable task) {
