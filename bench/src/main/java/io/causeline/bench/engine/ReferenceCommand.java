@@ -70,6 +70,12 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--hop-delay", description = "Milliseconds that a hop is slower, on average.")
   int hopMillis;
 
+  @Option(names = "--stall", description = "Milliseconds for which some nodes stall, every 10 s.")
+  int stallMillis;
+
+  @Option(names = "--clock-error", description = "Microseconds that each node states as its error.")
+  int clockErrorMicros;
+
   @Option(names = "--old-acks", description = "A third of the acks are so many seconds old.")
   int oldAckSeconds;
 
@@ -141,7 +147,7 @@ public final class ReferenceCommand implements Callable<Integer> {
   private Path simulated(String text, RuleSet rules) throws IOException {
     Path file =
         tapes.resolve(
-            "%s-v%d-%08x-%d-%d-%d-%d-%d-%d.tape"
+            "%s-v%d-%08x-%d-%d-%d-%d-%d-%d-%d-%d.tape"
                 .formatted(
                     (flood != null ? flood : awkward ? "awkward" : "reference")
                         + (fleet ? "-fleet" : ""),
@@ -152,7 +158,9 @@ public final class ReferenceCommand implements Callable<Integer> {
                     seconds,
                     seed,
                     oldAckSeconds,
-                    hopMillis));
+                    hopMillis,
+                    stallMillis,
+                    clockErrorMicros));
     if (!Files.exists(file)) {
       Load load =
           new Load(
@@ -163,7 +171,13 @@ public final class ReferenceCommand implements Callable<Integer> {
                   Load.Burst.NONE)
               .with(new Hardships(awkward, oldAckSeconds, fleet, fleet));
       Tape.record(
-          file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), hopMillis, seconds);
+          file,
+          out ->
+              new VirtualRun(seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), out)
+                  .withHopDelay(hopMillis)
+                  .withStalls(stallMillis)
+                  .withClockError(clockErrorMicros),
+          seconds);
     }
     return file;
   }

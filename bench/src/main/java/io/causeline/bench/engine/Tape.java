@@ -3,8 +3,6 @@ package io.causeline.bench.engine;
 import io.causeline.simulator.TapeCopier;
 import io.causeline.simulator.VirtualRun;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.CapturePlan;
-import io.causeline.workload.Load;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A file of the batches of a simulated run, in the order in which they were shipped. */
@@ -30,12 +29,9 @@ final class Tape implements AutoCloseable {
   }
 
   /** Records a run up to a second. */
-  static void record(
-      Path file, long seed, int nodes, Load load, CapturePlan plan, int hopMillis, int seconds)
+  static void record(Path file, Function<Consumer<byte[]>, VirtualRun> run, int seconds)
       throws IOException {
-    write(
-        file,
-        out -> new VirtualRun(seed, nodes, load, plan, out).withHopDelay(hopMillis).runTo(seconds));
+    write(file, out -> run.apply(out).runTo(seconds));
   }
 
   /** Puts the batches of a folder from {@code causeline tape} into the order of their shipping. */

@@ -60,6 +60,18 @@ public final class VirtualRun {
     return this;
   }
 
+  /** Every 10 s, a seventh of the nodes takes no message for so long, and then catches up. */
+  public VirtualRun withStalls(int millis) {
+    workers.forEach(worker -> worker.stallFor(millis));
+    return this;
+  }
+
+  /** The clocks stay right, but are only known to be so within this error. */
+  public VirtualRun withClockError(int micros) {
+    workers.forEach(worker -> worker.stateClockError(micros));
+    return this;
+  }
+
   /** Runs on to this second, counted from the start of any ramp. */
   public void runTo(double seconds) {
     long count = Math.max(0, (long) Math.ceil(seconds * 1e6 / VirtualWorker.ROUND_MICROS) - rounds);

@@ -25,6 +25,11 @@ final class VirtualWorker implements Node.Network {
 
   private static final int RING_RECORDS = 1 << 15;
 
+  /** Each such period, another of so many parts of the nodes stalls. */
+  private static final long STALL_PERIOD_MICROS = 10_000_000;
+
+  private static final int STALLING_PARTS = 7;
+
   private record Timer(long dueMicros, long turn, Runnable task) {}
 
   private final Settings settings;
@@ -43,6 +48,8 @@ final class VirtualWorker implements Node.Network {
 
   private final List<Envelope> inbox = new ArrayList<>();
   private final List<Queue<Envelope>> delayed = new ArrayList<>();
+  private long stallMicros;
+  private int clockErrorMicros;
   private long rounds;
   private long turns;
   private long now = VirtualRun.START_MICROS;
@@ -89,6 +96,14 @@ final class VirtualWorker implements Node.Network {
     }
   }
 
+  void stallFor(int millis) {
+    stallMicros = 1_000L * millis;
+  }
+
+  void stateClockError(int micros) {
+    clockErrorMicros = micros;
+  }
+
   /** Lets time pass before the load begins. */
   void idle(long micros) {
     now += micros;
@@ -130,7 +145,7 @@ final class VirtualWorker implements Node.Network {
   private void drain() {
     for (MemoryNode recorder : recorders) {
       if (now % Slices.MICROS == 0) {
-        recorder.setClock();
+        recorder.setClock(clockErrorMicros);
       }
       recorder.flushWholeSlices();
     }
@@ -152,11 +167,22 @@ final class VirtualWorker implements Node.Network {
   @Override
   public void post(Envelope envelope) {
     busyAt = now;
-    if (delayed.isEmpty()) {
+    long stalledUntil = stalledUntil(envelope.node());
+    if (stalledUntil > now) {
+      timers.add(new Timer(stalledUntil, turns++, () -> send(envelope)));
+    } else if (delayed.isEmpty()) {
       send(envelope);
     } else {
       delayedBy(1 + Math.floorMod(World.mix(envelope.node()), delayed.size())).add(envelope);
     }
+  }
+
+  /** A node that has stalled catches up at three times the rate at which its messages come. */
+  private long stalledUntil(int node) {
+    long period = (now - VirtualRun.START_MICROS) / STALL_PERIOD_MICROS;
+    long since = (now - VirtualRun.START_MICROS) % STALL_PERIOD_MICROS;
+    boolean stalls = stallMicros > 0 && period > 0 && (node + period) % STALLING_PARTS == 0;
+    return stalls ? now - since + stallMicros + since / 3 : 0;
   }
 
   private void send(Envelope envelope) {

@@ -107,9 +107,14 @@ public final class MemoryNode {
   }
 
   /** Does what a monitor's answer does: it ends the growth of the clock's error by drift. */
-  public synchronized void setClock() {
+  public void setClock() {
+    setClock(0);
+  }
+
+  /** The same, where the monitor's own clock has an error. */
+  public synchronized void setClock(int errorMicros) {
     long micros = clock.localNanos() / 1000;
-    clock.sample(micros * 1000, micros * 1000, micros, 0);
+    clock.sample(micros * 1000, micros * 1000, micros, errorMicros);
   }
 
   /** The same after a freeze, in which cluster time has gone on by so much without its clock. */
