@@ -11,7 +11,14 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Node;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Transport;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,6 +69,51 @@ class UnequalClocksTest {
 
     assertThat(scene.counts("confirmed").held()).isEqualTo(20);
     assertThat(scene.engine.questions()).isZero();
+  }
+
+  /** A silent member or a crossing may hide a fall of the clock, by the slow node's error. */
+  @ParameterizedTest(name = "{0} slices behind, overtaken: {1}")
+  @CsvSource({"0,false", "25,false", "0,true", "25,true"})
+  void norDoThoseOfAnActorWithManyStepsInTheClocksError(int behind, boolean isOvertaken)
+      throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    Node slow = scene.join("slow");
+    Node another = scene.join("another");
+    another.associatesWith(scene.east);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity truck = scene.west.start("Truck", 7);
+    pass(scene, slow, 20);
+    if (behind == 0) {
+      another.fallsSilent();
+    }
+    Deque<Sent> mailbox = new ArrayDeque<>();
+    for (int slice = 0; slice < 60; slice++) {
+      if (behind > 0) {
+        another.thread("client").exits(Transport.KAFKA, 0);
+        another.thread("client").enters(Transport.KAFKA, 0);
+      }
+      IntStream.range(0, 10).forEach(at -> mailbox.add(dock.wakes().sends("ping")));
+      if (slice == 20) {
+        Sent release = dock.wakes().sends(new Release(7));
+        Sent last = mailbox.removeLast();
+        List<Sent> older = Stream.generate(mailbox::removeLast).limit(6).toList();
+        mailbox.add(isOvertaken ? dock.wakes().sends("later") : last);
+        mailbox.addAll(older);
+        mailbox.add(release);
+      }
+      while (mailbox.size() > 10 * behind) {
+        Sent next = mailbox.remove();
+        truck.receives(next);
+        if (next.message() instanceof Release) {
+          truck.sends(new Confirm(7));
+        }
+      }
+      pass(scene, slow, 1);
+    }
+    pass(scene, slow, 100);
+
+    assertThat(scene.counts("confirmed").held()).isEqualTo(isOvertaken ? 0 : 1);
+    assertThat(scene.engine.questions() > 0).isEqualTo(isOvertaken);
   }
 
   @Test

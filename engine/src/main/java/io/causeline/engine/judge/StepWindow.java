@@ -89,7 +89,8 @@ final class StepWindow {
         || (early == 0 && olderStepsAreNotAfter(trial, use))
         || (!row.is(cell, Cell.ON_STRAND)
             && !trial.check.asksAgainLater
-            && key.allUpToAreBefore(lastOlderStep, earliest))) {
+            && key.allUpToAreBefore(lastOlderStep, earliest))
+        || (early == 0 && olderStepsWereFedBefore(trial, cell, lastOlderStep))) {
       return Answer.YES;
     } else if (!orders.asks) {
       return Answer.UNKNOWN;
@@ -102,21 +103,19 @@ final class StepWindow {
     return orders.noted(trial, code, () -> findWhetherInWindow(trial, cell));
   }
 
+  /** Where a clock may have fallen, a busy actor takes many steps within the clocks' error. */
+  private boolean olderStepsWereFedBefore(Trial trial, int cell, long lastOlderStep) {
+    return !row.is(cell, Cell.ON_STRAND)
+        && !trial.check.asksAgainLater
+        && isInAnotherOrder(trial.cell, cell)
+        && key.scope.recentSteps.isFedBefore(
+            row.actor(cell), lastOlderStep, trial.record, earliestAfter(trial));
+  }
+
   /** What an actor has heard says nothing of what it did itself. */
   private boolean isInAnotherOrder(int trigger, int cell) {
-    if (row.is(trigger, Cell.ON_STRAND)
-        || Stamp.node(row.id(trigger)) != Stamp.node(row.id(cell))) {
-      return true;
-    }
-    // One actor's identity changes with the form of its id, and its kind while it is set up.
-    Role one = key.type(trigger).role;
-    Role other = key.type(cell).role;
-    return !one.provisional()
-        && !other.provisional()
-        && Identities.namesakes(row.actor(trigger)) != Identities.namesakes(row.actor(cell))
-        && (one.kind().equals(other.kind())
-            ? one.idComparable() && one.equals(other)
-            : !one.lacksKind() && !other.lacksKind());
+    return Stamp.node(row.id(trigger)) != Stamp.node(row.id(cell))
+        || !key.vertex(trigger).mayBeInOrderOf(key.vertex(cell));
   }
 
   /**
@@ -140,10 +139,11 @@ final class StepWindow {
   /** Whether the outlines show no more steps from the trigger on, over all incarnations. */
   private boolean tookAtMost(int steps, Trial trial, long until, boolean byNews) {
     long from = earliestAfter(trial);
+    long event = readEarlyBy(trial) == 0 ? trial.record : Stamp.NONE;
     RecentSteps recent = key.scope.recentSteps;
     return !trial.check.asksAgainLater
         && recent.covers(key.plan.edition().version(), until)
-        && recent.tookAtMost(steps, trial.stepper().address(), from, until, byNews)
+        && recent.tookAtMost(steps, trial.stepper().address(), from, until, byNews, event)
         && uncountable(trial, from, until) == null
         && !key.coverage.ofAllServices().lacksLinks(from, until);
   }
@@ -259,7 +259,7 @@ final class StepWindow {
     Count count = notedSure(trial);
     if (count.doubt != null || count.closes(trial.check) || count.through >= until) {
       return count;
-    } else if (count.through == 0 && tookAtMost(0, trial, until, false)) {
+    } else if (count.steps == 0 && tookAtMost(0, trial, until, false)) {
       return note(trial, new Count(0, until, Stamp.NONE, null));
     }
     long stepper = trial.stepperCode();

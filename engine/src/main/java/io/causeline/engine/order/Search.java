@@ -176,7 +176,7 @@ public final class Search {
    */
   public static Order before(Graph graph, Vertex a, long b, @Nullable Through through) {
     Persisted persisted = Persisted.of(graph, a);
-    if (a.id == b || (a.node() == Stamp.node(b) && a.id > b && !persisted.mayLeadBack())) {
+    if (a.id == b || wasMadeBefore(b, a, persisted)) {
       return Order.NO;
     }
     Order order = before(graph, a, persisted.earliest(a), b, through);
@@ -204,6 +204,14 @@ public final class Search {
         reads ->
             ThroughCrossings.decide(
                 graph, a, later, through, false, way -> prove(graph, a, later, way, reads)));
+  }
+
+  /** A node's records have ids in their order, so this needs no question and no clock. */
+  private static boolean wasMadeBefore(long record, Vertex first, Persisted persisted) {
+    return Stamp.isRecord(record)
+        && Stamp.node(record) == first.node()
+        && record < first.id
+        && !persisted.mayLeadBack();
   }
 
   /** Whether their own nodes' clocks show that a record cannot follow the first event. */
@@ -266,6 +274,10 @@ public final class Search {
   private void followLinks() {
     while (!links.isEmpty() && result == null) {
       Link link = links.element();
+      if (wasMadeBefore(link.record, from, persisted)) {
+        elements.noteEarlyCauseOf(links.remove().from.record);
+        continue;
+      }
       Graph.Place place = graph.placeOf(link.record, earliest);
       links.remove();
       Vertex record = graph.peek(link.record);
@@ -320,10 +332,9 @@ public final class Search {
    */
   private boolean mayHaveHeard(Vertex record) {
     return record.newsAge == 0
-        || record.clock - record.newsAge >= since
-        || record.node() == from.node()
-        || record.type.hidesCauses()
-        || graph.coverage.lacksLinks(since, record.clock);
+        || record.clock - record.newsAge >= earliest
+        || from.mayBeInOrderOf(record)
+        || record.type.hidesCauses();
   }
 
   private void meet(Reached.Visit visit, Reached other, boolean isForward) {

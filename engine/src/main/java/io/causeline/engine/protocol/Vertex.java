@@ -7,6 +7,7 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -142,6 +143,22 @@ public final class Vertex {
   /** Whether both are of one actor in one actor system, so that their ids give their order. */
   public boolean sharesHomeWith(Vertex other) {
     return actor == other.actor && node() == other.node();
+  }
+
+  /** Whether this may lie in the own order of another record's actor, on that one's node. */
+  public boolean mayBeInOrderOf(Vertex record) {
+    if (onStrand || node() != record.node()) {
+      return false;
+    }
+    // One actor's identity changes with the form of its id, and its kind while it is set up.
+    Role one = type.role;
+    Role other = record.type.role;
+    return one.provisional()
+        || other.provisional()
+        || Identities.namesakes(actor) == Identities.namesakes(record.actor)
+        || (one.kind().equals(other.kind())
+            ? !one.idComparable() || !one.equals(other)
+            : one.lacksKind() || other.lacksKind());
   }
 
   /** Equal for all records that may be of one actor. */

@@ -1,13 +1,20 @@
 package io.causeline.engine.state;
 
+import io.causeline.engine.protocol.Feed;
 import io.causeline.engine.protocol.Outline;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The actors that have stepped in one slice, and how often. Few are watched, so a filter that rules
@@ -17,6 +24,7 @@ import java.util.function.Supplier;
 public final class SteppedActors {
   private final long[] pairs;
   private final long[] heard;
+  private final long[] feedWords;
   private final long latest;
 
   /** A fingerprint sets two bits of one word. */
@@ -27,11 +35,20 @@ public final class SteppedActors {
 
   private final Supplier<Int2LongMap> news = once(this::makeNews);
 
+  private final Supplier<Long2ObjectMap<List<Feed>>> feedsByActor =
+      once(() -> feedsBy(Feed::actor));
+  private final Supplier<Long2ObjectMap<List<Feed>>> feedsByFingerprint =
+      once(() -> feedsBy(Feed::fingerprint));
+
+  /** The fingerprints with news or a feed that have a second tally, so that no step is the last. */
+  private final Supplier<IntSet> repeated = once(this::findRepeated);
+
   public SteppedActors(Outline outline) {
-    this(outline.stepped(), outline.heard(), outline.extent().latest());
+    this(outline.stepped(), outline.heard(), outline.feeds(), outline.extent().latest());
   }
 
-  SteppedActors(long[] pairs, long[] heard, long latest) {
+  SteppedActors(long[] pairs, long[] heard, long[] feedWords, long latest) {
+    this.feedWords = feedWords;
     this.pairs = pairs;
     this.heard = heard;
     this.latest = latest;
@@ -73,19 +90,47 @@ public final class SteppedActors {
     for (long word : heard) {
       byFingerprint.put((int) (word >>> Integer.SIZE), latest - (int) word);
     }
-    // With a second tally, it is not known which step was the last.
-    IntSet seen = new IntOpenHashSet(heard.length);
-    for (int at = 0; at < count() && heard.length > 0; at++) {
-      if (byFingerprint.containsKey(fingerprint(at)) && !seen.add(fingerprint(at))) {
-        byFingerprint.remove(fingerprint(at));
+    return byFingerprint;
+  }
+
+  private Long2ObjectMap<List<Feed>> feedsBy(ToLongFunction<Feed> key) {
+    Long2ObjectMap<List<Feed>> byKey = new Long2ObjectOpenHashMap<>();
+    for (int at = 0; at < feedWords.length; ) {
+      Feed feed = new Feed(feedWords, at);
+      byKey.computeIfAbsent(key.applyAsLong(feed), first -> new ArrayList<>(1)).add(feed);
+      at = feed.end();
+    }
+    return byKey;
+  }
+
+  private IntSet findRepeated() {
+    IntSet listed = new IntOpenHashSet(news.get().keySet());
+    feedsByFingerprint.get().keySet().forEach((long fingerprint) -> listed.add((int) fingerprint));
+    IntSet seen = new IntOpenHashSet(listed.size());
+    IntSet again = new IntOpenHashSet(0);
+    for (int at = 0; at < count() && !listed.isEmpty(); at++) {
+      if (listed.contains(fingerprint(at)) && !seen.add(fingerprint(at))) {
+        again.add(fingerprint(at));
       }
     }
-    return byFingerprint;
+    return again;
   }
 
   /** The news of the last step that an actor with this fingerprint took, or the greatest time. */
   long newsOf(int fingerprint) {
-    return news.get().getOrDefault(fingerprint, Long.MAX_VALUE);
+    long known = news.get().getOrDefault(fingerprint, Long.MAX_VALUE);
+    return known == Long.MAX_VALUE || repeated.get().contains(fingerprint) ? Long.MAX_VALUE : known;
+  }
+
+  /** Those of one node are in their order. */
+  List<Feed> feedsOf(long actor) {
+    return feedsByActor.get().getOrDefault(actor, List.of());
+  }
+
+  /** The feed that has all the steps of this fingerprint, or null. */
+  @Nullable Feed onlyFeedOf(int fingerprint) {
+    List<Feed> own = feedsByFingerprint.get().getOrDefault(fingerprint, List.of());
+    return own.isEmpty() || repeated.get().contains(fingerprint) ? null : own.get(0);
   }
 
   /** At least the steps of the actors with this fingerprint, or {@link Outline#MANY_STEPS}. */

@@ -57,6 +57,7 @@ class GapBookTest {
         new long[0],
         new long[0],
         new long[0],
+        new long[0],
         List.of(),
         false);
   }

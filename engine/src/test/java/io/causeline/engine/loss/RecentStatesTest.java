@@ -156,6 +156,7 @@ class RecentStatesTest {
         new long[0],
         new long[0],
         new long[0],
+        new long[0],
         List.of(),
         false);
   }
@@ -169,6 +170,7 @@ class RecentStatesTest {
         StatedErrors.NONE,
         KEPT_MICROS,
         List.of(),
+        new long[0],
         new long[0],
         new long[0],
         new long[0],

@@ -12,8 +12,24 @@ final class BothPaths {
 
   final AtomicLong takenThoughOff = new AtomicLong();
 
-  /** Its only faults are differences. */
+  /**
+   * A question that the short path saves changes when a slow or lossy network delivers all later
+   * messages, and so what comes too late. There both paths must pass the verifier, and they must
+   * agree on a network that is neither.
+   */
   Case.Result run(Case drawn) {
+    Case prompt = drawn.without(Twist.SLOW_NETWORK).without(Twist.LOST_MESSAGES);
+    Case.Result result = compare(prompt);
+    List<String> faults = new ArrayList<>(result.faults());
+    if (!prompt.equals(drawn)) {
+      faults.addAll(drawn.run(true, monitors -> {}).faults());
+      faults.addAll(drawn.run(false, monitors -> {}).faults());
+    }
+    return new Case.Result(result.outcome(), faults, result.claims());
+  }
+
+  /** Its only faults are differences. */
+  private Case.Result compare(Case drawn) {
     List<Object> quick = new ArrayList<>();
     List<Object> general = new ArrayList<>();
     Case.Result result = drawn.run(true, monitors -> note(monitors, quick, taken));

@@ -234,7 +234,8 @@ final class RandomRun {
 
   private void fillMailbox(long key) {
     for (int left = dice.pick(6, 10, 16); left > 0; left--) {
-      long send = dice.pick(living).rootSend(dice.pick(words.types()), key, value(), serial++);
+      TruthLog from = twists.contains(Twist.ONE_FEEDER) ? living.get(0) : dice.pick(living);
+      long send = from.rootSend(dice.pick(words.types()), key, value(), serial++);
       pending.add(() -> !isUsable(key) || deliver(entity(key), send, key));
     }
   }

@@ -144,7 +144,9 @@ enum Twist {
    */
   SCOPES(false),
   /** Every trigger is a sequence, and most of its events have a window. */
-  TIMED_SEQUENCES(false);
+  TIMED_SEQUENCES(false),
+  /** One node sends all the messages that fill long mailboxes. */
+  ONE_FEEDER(false);
 
   /** The trillion seeds from here on draw {@link #TIMED_SEQUENCES}. */
   static final long FIRST_TIMED = 17_000_000_000_000L;
@@ -154,6 +156,9 @@ enum Twist {
 
   /** The trillion seeds from here on draw {@link #LONG_MAILBOXES}. */
   static final long FIRST_MAILBOX = 9_000_000_000_000L;
+
+  /** The rest of that trillion draws {@link #ONE_FEEDER} too. */
+  static final long FIRST_FEEDER = 9_500_000_000_000L;
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
@@ -201,7 +206,8 @@ enum Twist {
           LATE_NODES,
           LONG_MAILBOXES,
           SCOPES,
-          TIMED_SEQUENCES);
+          TIMED_SEQUENCES,
+          ONE_FEEDER);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, STUCK_STEPS);
@@ -376,6 +382,9 @@ enum Twist {
       // Its rules join an id with a key, so both must be hashed alike.
       twists.removeAll(Set.of(HOT_KEY, HASH_ADDED, HASHED_IDS, WRONG_KEY));
       twists.add(LONG_MAILBOXES);
+      if (seed >= FIRST_FEEDER) {
+        twists.add(ONE_FEEDER);
+      }
     }
   }
 

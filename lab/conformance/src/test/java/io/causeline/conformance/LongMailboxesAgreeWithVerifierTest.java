@@ -11,7 +11,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class LongMailboxesAgreeWithVerifierTest {
   static LongStream seeds() {
-    return LongStream.range(Twist.FIRST_MAILBOX, Twist.FIRST_MAILBOX + 20);
+    return LongStream.concat(
+        LongStream.range(Twist.FIRST_MAILBOX, Twist.FIRST_MAILBOX + 20),
+        LongStream.range(Twist.FIRST_FEEDER, Twist.FIRST_FEEDER + 10));
   }
 
   @ParameterizedTest

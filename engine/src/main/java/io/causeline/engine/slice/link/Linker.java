@@ -249,6 +249,7 @@ public final class Linker {
     index.clear();
     stepped.clear();
     heard.clear();
+    cells.stepsBack.feeds.clear();
     marks.clear();
     fates.clear();
     announcements = new Announcements();
@@ -278,6 +279,20 @@ public final class Linker {
     for (int at = scan.events.count - 1; withCells && at >= 0; at--) {
       int position = scan.events.at[at];
       events.match(records, position, handlings.of(records.typeNumber(position)), announcements);
+    }
+    for (int at = 0; withCells && at < scan.lastSteps.count; at++) {
+      int position = scan.lastSteps.at[at];
+      int actor = records.actorNumber(position) - firstActor;
+      if (scan.stepsOf(actor) >= Feeds.STEPS_MIN) {
+        addFeed(records, position, scan.lastRecordOf(actor));
+      }
+    }
+  }
+
+  private void addFeed(Records records, int step, int last) {
+    for (long kind : handlings.of(records.typeNumber(step)).steppedKindCodes) {
+      int fingerprint = Outline.fingerprint(RecordType.address(kind, records.idCode(step)));
+      cells.stepsBack.feeds.add(records, last, fingerprint, cells.stepsBack.newsInPiece);
     }
   }
 
@@ -466,6 +481,7 @@ public final class Linker {
             announcements.all(),
             fingerprints,
             newsAges(sealed.latest()),
+            cells.stepsBack.feeds.toArray(),
             announcements.crossings.writes.words(records),
             fates,
             cells.receivers.showSlowHops())

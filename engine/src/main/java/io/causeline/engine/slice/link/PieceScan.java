@@ -212,6 +212,11 @@ final class PieceScan {
     return stepsOf[actor];
   }
 
+  /** By the same number: the position of its last record in its own order. */
+  int lastRecordOf(int actor) {
+    return lastRecordOf[2 * actor];
+  }
+
   private void listLastRecords(Records records, int actors) {
     for (int actor = 0; actor < actors; actor++) {
       int last = lastRecordOf[2 * actor];

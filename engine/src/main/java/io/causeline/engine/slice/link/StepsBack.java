@@ -21,6 +21,10 @@ final class StepsBack {
 
   private static final int OWN_PARENTS_MAX = 8;
 
+  /** News that adds less than this part to the older steps' age is not used. */
+  private static final int NEWS_WORTH_PART = 8;
+
+  final Feeds feeds = new Feeds();
   private final CauseWalk causes = new CauseWalk();
   private final IntArrayList open = new IntArrayList();
   private final IntSet seen = new IntOpenHashSet(RECORDS_SEARCHED + 2);
@@ -48,10 +52,16 @@ final class StepsBack {
   /** Returns the use with its distances. The event's piece must be the last that was decoded. */
   long addTo(long use, Records records, int position, int steps) {
     walk(records, position, steps);
+    if (olderStep != PieceTable.ELSEWHERE) {
+      feeds.olderSteps.set(olderStep);
+    }
+    // A step's own clock is held against the trigger's with only their two nodes' errors.
+    long age = records.clock(position) - clock;
+    boolean byNews = news < clock && clock - news >= age / NEWS_WORTH_PART;
     return Use.withStepsBack(
-        news < clock ? use | Use.BY_NEWS : use,
+        byNews ? use | Use.BY_NEWS : use,
         records.id(position) - record,
-        records.clock(position) - Math.min(news, clock));
+        records.clock(position) - (byNews ? news : clock));
   }
 
   /** Goes back from a record, past so many of its actor's steps. */
