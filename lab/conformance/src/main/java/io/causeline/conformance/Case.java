@@ -84,6 +84,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     boolean silence = twists.contains(Twist.SILENT_NODE) || twists.contains(Twist.RUNS_ON);
     int slowest = silence ? 100_000 : 1_000;
     long tickMicros = dice.pick(1_000, slowest, 10_000, 40_000);
+    // So each piece has a few steps of an entity, and a mailbox takes several pieces.
+    tickMicros = twists.contains(Twist.ONE_FEEDER) ? dice.pick(1_000, 3_000, 6_000) : tickMicros;
     List<String> rules = RandomRules.draw(seed, twists, tickMicros);
     int events = twists.contains(Twist.HOT_KEY) ? 1_000 : dice.pick(40, 100, 200, 300);
     return new Case(seed, twists, tickMicros, events, rules);

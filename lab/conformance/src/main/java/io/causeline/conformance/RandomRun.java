@@ -234,7 +234,7 @@ final class RandomRun {
 
   private void fillMailbox(long key) {
     for (int left = dice.pick(6, 10, 16); left > 0; left--) {
-      TruthLog from = twists.contains(Twist.ONE_FEEDER) ? living.get(0) : dice.pick(living);
+      TruthLog from = twists.contains(Twist.ONE_FEEDER) ? living.get((int) (key % living.size())) : dice.pick(living);
       long send = from.rootSend(dice.pick(words.types()), key, value(), serial++);
       pending.add(() -> !isUsable(key) || deliver(entity(key), send, key));
     }
@@ -459,6 +459,12 @@ final class RandomRun {
       publish(to.log, to.log.deadLetter(send, to.stop), key);
     } else if (to.stopped) {
       to.log.deadLetter(send);
+    } else if (twists.contains(Twist.ONE_FEEDER) && dice.percent(95)) {
+      // A feed needs many steps in a row, with no stop or failure among them.
+      to.log.receive(to.lane, send);
+      if (dice.percent(30)) {
+        emit(to.log, to.lane, to, key);
+      }
     } else {
       act(to, to.log.receive(to.lane, send), key, dice.pick(0, 1, 1, 1, 2, 2, 3));
     }

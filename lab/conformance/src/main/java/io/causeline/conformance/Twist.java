@@ -145,7 +145,7 @@ enum Twist {
   SCOPES(false),
   /** Every trigger is a sequence, and most of its events have a window. */
   TIMED_SEQUENCES(false),
-  /** One node sends all the messages that fill long mailboxes. */
+  /** One node fills each long mailbox, and most steps only send. */
   ONE_FEEDER(false);
 
   /** The trillion seeds from here on draw {@link #TIMED_SEQUENCES}. */
@@ -384,6 +384,11 @@ enum Twist {
       twists.add(LONG_MAILBOXES);
       if (seed >= FIRST_FEEDER) {
         twists.add(ONE_FEEDER);
+        // Each of these breaks most feeds.
+        if (new Dice(seed, "feeder").percent(80)) {
+          twists.removeAll(
+              Set.of(CROSSINGS, EXITS, EARLY_READS, SLOW_STEPS, STUCK_STEPS, ENDLESS_STEPS));
+        }
       }
     }
   }
