@@ -120,6 +120,36 @@ class SlowFlowsTest {
     assertThat(busy.scene.engine.questions()).isLessThan(hasHeard ? Long.MAX_VALUE : 15);
   }
 
+  /** The clerk's node has lower ids than the dock's, which says nothing of their order. */
+  @ParameterizedTest(name = "the dock feeds it too: {0}")
+  @ValueSource(booleans = {false, true})
+  void stepsCountOnceAnotherFeederHasHeardOfTheTrigger(boolean bothFeed) throws RuleException {
+    Scene scene = scene(CONFIRMED);
+    Entity clerk = scene.east.start("Clerk", 1);
+    Entity dock = scene.west.start("Dock", 1);
+    Entity truck = scene.west.start("Truck", 7);
+    Queue<Sent> older = new ArrayDeque<>();
+    IntStream.range(0, 40).forEach(at -> older.add(dock.wakes().sends("older")));
+    Runnable step =
+        () -> {
+          truck.receives(clerk.wakes().sends("ping"));
+          truck.receives(bothFeed ? older.remove() : clerk.wakes().sends("ping"));
+        };
+    for (int slice = 0; slice < 4; slice++) {
+      scene.pass(ofMillis(100));
+      IntStream.range(0, 4).forEach(at -> step.run());
+    }
+    Sent release = dock.wakes().sends(new Release(7));
+    clerk.receives(dock.wakes().sends("later"));
+    IntStream.range(0, 8).forEach(at -> step.run());
+    truck.sends(new Confirm(7));
+    scene.pass(ofMillis(100));
+    truck.receives(release);
+    scene.pass(ofSeconds(2));
+
+    assertThat(shipments(scene.reports())).containsExactly(7L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 40})
   void olderMessagesCountOnceALaterOneHasOvertakenThem(int older) throws RuleException {
