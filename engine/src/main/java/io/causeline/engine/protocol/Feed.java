@@ -26,7 +26,8 @@ public final class Feed {
   }
 
   /** Returns where it starts, for {@link #addPoint}. */
-  public static int begin(LongArrayList out, int fingerprint, long actor, long previous, long news) {
+  public static int begin(
+      LongArrayList out, int fingerprint, long actor, long previous, long news) {
     out.add((long) fingerprint << Integer.SIZE);
     out.add(actor);
     out.add(previous);

@@ -100,7 +100,8 @@ public final class Campaign {
             core ->
                 CompletableFuture.runAsync(
                     () -> {
-                      for (int at; campaign.goesOn() && (at = next.getAndIncrement()) < seeds.length; ) {
+                      for (int at;
+                          campaign.goesOn() && (at = next.getAndIncrement()) < seeds.length; ) {
                         campaign.runWithLimit(Case.of(seeds[at]), test, runners);
                       }
                     },

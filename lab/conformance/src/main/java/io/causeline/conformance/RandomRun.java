@@ -234,7 +234,10 @@ final class RandomRun {
 
   private void fillMailbox(long key) {
     for (int left = dice.pick(6, 10, 16); left > 0; left--) {
-      TruthLog from = twists.contains(Twist.ONE_FEEDER) ? living.get((int) (key % living.size())) : dice.pick(living);
+      TruthLog from =
+          twists.contains(Twist.ONE_FEEDER)
+              ? living.get((int) (key % living.size()))
+              : dice.pick(living);
       long send = from.rootSend(dice.pick(words.types()), key, value(), serial++);
       pending.add(() -> !isUsable(key) || deliver(entity(key), send, key));
     }
