@@ -36,10 +36,6 @@ final class App implements AutoCloseable {
           .filter(entry -> entry.endsWith(".jar") && !entry.matches(".*causeline-[^/]*"))
           .toList();
 
-  /** Pekko 2 stops even a local system's actors at the exit, which adds records. */
-  static final String NO_STOPS_AT_EXIT =
-      "-Dpekko.coordinated-shutdown.run-by-jvm-shutdown-hook=off";
-
   private static final int PATIENCE_SECONDS = 180;
 
   private final Process process;
@@ -119,6 +115,15 @@ final class App implements AutoCloseable {
 
   static String agent(Path jar, String monitors, String name) {
     return "-javaagent:" + jar + "=monitors=" + monitors + ",name=" + name;
+  }
+
+  /**
+   * Pekko 2 stops even a local system's actors at the exit, which adds records. This option turns
+   * that off, and leaves any other framework's hook on.
+   */
+  static String noStopsAtExit() throws IOException {
+    boolean isPekko2 = classPath().contains("pekko-actor_2.13-2.");
+    return "-Dpekko.coordinated-shutdown.run-by-jvm-shutdown-hook=" + (isPekko2 ? "off" : "on");
   }
 
   /** The JVM option that keeps to the short path at this share of the hooks. */

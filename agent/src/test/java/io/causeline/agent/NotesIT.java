@@ -55,7 +55,7 @@ class NotesIT {
     var anySend = new CapturePlan.Capture(EventKind.SEND, null, "Object", List.of());
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), List.of(anySend));
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
-      App.run(List.of(App.agent(monitor, "notes"), App.NO_STOPS_AT_EXIT), "NotesApp");
+      App.run(List.of(App.agent(monitor, "notes"), App.noStopsAtExit()), "NotesApp");
       assertThat(monitor.records().of(RecordKind.SEND))
           .filteredOn(send -> send.role().nature() != Role.Nature.OPAQUE)
           .map(Entry::message)

@@ -40,7 +40,7 @@ class OrderIT {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       // With two cores, JDK 17's futures have another default executor.
       List<String> options =
-          List.of(App.agent(monitor, "order"), App.NO_STOPS_AT_EXIT, "-XX:ActiveProcessorCount=2");
+          List.of(App.agent(monitor, "order"), App.noStopsAtExit(), "-XX:ActiveProcessorCount=2");
       App.Result result = App.run(options, "OrderApp");
       Records records = monitor.records();
       assertThat(result.errors()).doesNotContain("causeline");

@@ -31,7 +31,9 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.Notice.Peer.Change;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -407,12 +409,14 @@ public class RecorderTest {
 
   @Test
   void aKnownMessageAllocatesNothing() {
-    Recorder roomy = new MemoryNode(1, plan(1, List.of(), RELEASES), batch -> {}).recorder();
+    MemoryNode large = new MemoryNode(1, plan(1, List.of(), RELEASES), batch -> {});
+    Recorder roomy = large.recorder();
+    ClassLoadingMXBean classes = ManagementFactory.getClassLoadingMXBean();
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     Release release = new Release(1L << 40);
-    long allocated = Long.MAX_VALUE;
-    // A thread that asks the compiler for a method first loads the classes in its signature.
-    for (int round = 0; round < 3; round++) {
+    List<Long> counted = new ArrayList<>();
+    for (int round = 0; round < 20 && counted.size() < 3; round++) {
+      long loaded = classes.getTotalLoadedClassCount();
       long before = threads.getCurrentThreadAllocatedBytes();
       for (int message = 0; message < 10_000; message++) {
         roomy.send(context, "root");
@@ -421,9 +425,14 @@ public class RecorderTest {
         roomy.send(context, release);
         context.pop();
       }
-      allocated = Math.min(allocated, threads.getCurrentThreadAllocatedBytes() - before);
+      long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+      // A thread that asks the compiler for a method first loads the classes in its signature.
+      if (round > 0 && classes.getTotalLoadedClassCount() == loaded) {
+        counted.add(allocated);
+      }
+      large.flush();
     }
-    assertThat(allocated).as("bytes for 10,000 messages").isLessThan(10_000);
+    assertThat(counted).as("bytes for 10,000 messages").hasSize(3).allMatch(it -> it < 10_000);
   }
 
   public static CapturePlan plan(int version, List<Kind> kinds, Capture... captures) {

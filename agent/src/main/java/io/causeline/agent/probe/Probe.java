@@ -52,9 +52,10 @@ public final class Probe {
 
   public static void run(boolean typed)
       throws InterruptedException, ExecutionException, TimeoutException {
-    ClassLoader loader = Probe.class.getClassLoader();
     // The defaults that the application has just parsed are cached under the framework's loader.
-    Config defaults = ConfigFactory.defaultReference(loader.getParent());
+    // A system with any other loader would parse them again, and push them out of that cache.
+    ClassLoader loader = Probe.class.getClassLoader().getParent();
+    Config defaults = ConfigFactory.defaultReference(loader);
     Config config = ConfigFactory.parseString(SETTINGS).withFallback(defaults);
     ActorSystem system = ActorSystem.create("causeline-probe", config, loader);
     try {

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,17 +45,21 @@ final class Release {
     String root = target.name.substring(0, target.name.length() - name.length());
     if (!root.isEmpty() && !has(root, "actor.ActorSystem")) {
       return true;
-    } else if (!has(root, name)) {
-      return !Signs.isNeeded(name, sign -> holds(root, sign))
-          || target.missWhole("this release has no class " + target.name);
-    } else if (target.artifact == Artifact.JDK) {
-      return true;
     }
-    try (InputStream file = loader.getResourceAsStream(fileOf(root, name))) {
-      return file == null || target.tryOut(loader, file.readAllBytes(), sign -> holds(root, sign));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    Predicate<String> holds = sign -> holds(root, sign);
+    // Each look-up searches all of the JDK's modules first, so a class gets only one if it can.
+    if (target.artifact != Artifact.JDK) {
+      try (InputStream file = loader.getResourceAsStream(fileOf(root, name))) {
+        if (file != null) {
+          return target.tryOut(loader, file.readAllBytes(), holds);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
+    return !Signs.isNeeded(name, holds)
+        || has(root, name)
+        || target.missWhole("this release has no class " + target.name);
   }
 
   /** A second release further down the class path does not count for a class that it hides. */
