@@ -45,10 +45,10 @@ This one too was by someone who made none of them, and ran nothing.
 |---|---|---|
 | `OwnShareTest` | A share that takes 13 s to return, where it had 10, and one that never returns while its monitor is late | Done: a case that is late, and one beside light monitors that has 10 s |
 | The simulation's `BACKLOG` | Its drain is timed from the agents' return, up to 3 s later, and each second of that adds about 16. The reason is sound | Done: a limit of 2 s |
-| `RecorderTest` | Allocation that comes and goes, since the best of three rounds counts | |
+| `RecorderTest` | Allocation that comes and goes, since the best of three rounds counts | Done: each of three rounds counts, and only one in which a class loads is passed over |
 | The mutants | 27 went with the agendas, and 23 came. The plain path's guards for budgets and notes have none, nor has `Coverage`'s check of associations | |
 | The property test's seeds for scopes | One key that begins out of scope excuses every gap for an unknown history in its case, and every verdict that such a rule owes | Done: both are narrowed to the keys that begin there. The first 600 seeds for scopes still pass |
-| `OrderIT`, `NotesIT` | Wrong records from the JVM's shutdown hook, which is off on all frameworks | Switch it off only on Pekko 2 |
+| `OrderIT`, `NotesIT` | Wrong records from the JVM's shutdown hook, which is off on all frameworks | Done: it is off only on Pekko 2 |
 | The dispatch application's log | An invented signal before a stop that the entity did not make itself | |
 
 One case of `LateNodesTest` holds its nodes for 8.2 s and not 8.05. That was changed after a failure, but only its guard against an empty test had failed, and the reader found it as strict.
