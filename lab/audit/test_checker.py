@@ -236,6 +236,14 @@ class CheckerTest(unittest.TestCase):
         self.versions["r1"] = {"report": report(triggerTime=at(9), settledAt=at(9))}
         self.expect("reports-are-prompt", "checked-through-is-true")
 
+    def test_gap_that_was_once_open_covers_nothing_settled_after_it_closed(self) -> None:
+        self.versions["r1"] = {"report": report(triggerTime=at(6.5), settledAt=at(9))}
+        self.versions["g0"] = {"gap": gap(to=None)}
+        self.add("sweep", 5, changes=[[0.5, "g0"]])
+        self.expect()
+        self.add("sweep", 7, changes=[[1, "g1"]])
+        self.expect("reports-are-prompt", "checked-through-is-true")
+
     def test_server_error(self) -> None:
         self.add("rules", 30, code=500, error="oops")
         self.expect("errors-are-documented")

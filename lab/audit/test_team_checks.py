@@ -104,6 +104,10 @@ class TeamChecksTest(unittest.TestCase):
         for call in (*self.told.values(), self.scrape):
             self.expect_with(call, {"got": 29.6}, "lateness-shows-everywhere")
         self.expect_with(self.scrape, {"open": 0}, "lateness-shows-everywhere")
+        ended = gap(to=at(16)) | {"from": at(15)}
+        self.add("told", 16, way="list", reports=[], gaps=[ended | {"to": None}])
+        self.add("told", 17, way="list", reports=[], gaps=[ended])
+        self.expect_with(self.told["list"], {"got": 29.6}, "lateness-shows-everywhere")
         narrow = {"gaps": [gap()]}
         self.expect_with(self.told["webhook"], narrow, "lateness-shows-everywhere")
 

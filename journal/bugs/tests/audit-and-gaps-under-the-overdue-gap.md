@@ -14,3 +14,11 @@ No reader had taken that time for healthy, so the check was wrong.
 
 The last version counts because the overdue gap shrinks as it closes. With this, the same record passes, and the checker's test fails for each way of being narrower.
 The range of a listed key is not worked out, as in the audit's other checks.
+
+## An open gap excused every later report (fixed)
+
+The same runs showed the opposite fault. `verify` counted 92 late answers, and `reports-are-prompt` none.
+The audit kept each version of a gap, and took an open one to last for ever. So once any gap of all rules had been open, no report could be late, or contradict `checkedThrough`.
+An open version now counts only for what was settled before it was seen closed, and the same record gives 92.
+
+`verify` ends an open version too, but by the trigger's time. So it still excuses a late report whose trigger came under an open overdue gap, and which settled after that had closed without it. Its `missed` goes by the gaps that stand, and has no such hole.

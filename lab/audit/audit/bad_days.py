@@ -18,7 +18,7 @@ from .client import Json
 from .machines import Devices
 from .team import SET, Team
 from .team_checks import check_team
-from .timing import CLOSE_CALL, RECOVERY_SECONDS, WINDOW_SECONDS, Timing
+from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
 from .trial import Trial
 
 RATE = 20_000
@@ -161,10 +161,10 @@ def expect_loss_stays_outside(trial: Trial, until: float) -> None:
     """The set applies to another service, so the loss may only delay it."""
     history = trial.history
     gaps = [first.item for first, *_ in history.gaps.values() if first.got < trial.began + until]
-    gaps = [gap for gap in gaps if gap["cause"] not in ("behind", CLOSE_CALL)]
-    trial.expect("death-is-told", any(bystander.NAME in it["reason"] for it in gaps), "no gap")
+    gaps = [gap for gap in gaps if gap["cause"] != "behind" and bystander.NAME in gap["reason"]]
+    trial.expect("death-is-told", bool(gaps), "no gap names the dead JVM")
     trial.outcome.breaches["losses-stay-in-their-service"] = [
-        f"gap {gap['id']} of {', '.join(gap['rules'])}: {gap['reason']}"
+        f"gap {gap['id']}: {gap['reason']}"
         for gap in gaps
         if any(rule.startswith(SET) for rule in gap["rules"])
     ]

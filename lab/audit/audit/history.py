@@ -31,11 +31,13 @@ class Sighting:
 class Coverage:
     """The triggers that one version of a gap names."""
 
-    def __init__(self, sighting: Sighting) -> None:
+    def __init__(self, sighting: Sighting, seen_closed: float) -> None:
+        """An open gap says nothing of what is settled after it was seen closed, in Unix time."""
         self.gap = sighting.item
         self.seen = sighting.got
         self.start = unix(self.gap["from"])
         self.end = unix(self.gap["to"]) if self.gap.get("to") else math.inf
+        self.settled_by = math.inf if self.gap.get("to") else seen_closed
         self.keys: dict[tuple[str, ...], set[tuple[str, ...]]] = defaultdict(set)
         """The listed values, by their variables. A flood's gap lists thousands."""
         for key in self.gap.get("keys") or [{}]:
@@ -45,6 +47,7 @@ class Coverage:
         return (
             self.start <= trigger_time <= self.end
             and report["rule"] in self.gap["rules"]
+            and unix(report["settledAt"]) <= self.settled_by
             and not self.gap.get("beforeJoining")  # A report's node had joined.
             and (not self.gap.get("nodes") or report["triggerNode"] in self.gap["nodes"])
             and any(
@@ -142,7 +145,12 @@ class History:
     def coverage(self) -> list[Coverage]:
         """Each version of each gap, in the order in which they were first seen."""
         first = {seen.version: seen for gap in self.gaps.values() for seen in reversed(gap)}
-        return [Coverage(seen) for seen in sorted(first.values(), key=lambda seen: seen.got)]
+        ordered = sorted(first.values(), key=lambda seen: seen.got)
+        return [Coverage(seen, self.seen_closed(seen) + self.cluster_ahead) for seen in ordered]
+
+    def seen_closed(self, version: Sighting) -> float:
+        later = (seen for seen in self.gaps[version.item["id"]] if seen.sent > version.got)
+        return next((seen.got for seen in later if seen.item.get("to")), math.inf)
 
     def first_covered(self, report: Json) -> float:
         """When a gap that names the report's trigger was first seen, or infinity."""

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from .client import NO_ANSWER, Json
-from .history import HighWater, History, unix
+from .history import Coverage, HighWater, History, Sighting, unix
 from .safety import where
 from .team import NEVER_INSTALLED, OWNER
 from .timing import IN_FLIGHT_SECONDS, PROMISED_SECONDS, Timing
@@ -103,25 +103,36 @@ def lateness_shows_everywhere(timing: Timing) -> Iterator[str]:
     """Where the overdue gap stood in for a late report, each interface showed a gap in time."""
     history = timing.history
     overdue = [gap for gap in history.coverage if gap.gap.get("cause") == "behind"]
-    shown = [(call, gap) for call in history.calls["told"] for gap in call["gaps"]]
+    shown = list(gaps_shown(history))
     scrapes = [call["got"] for call in history.answered("metrics") if call["open"]]
     for report_id, (first, *_) in history.reports.items():
         report, settled = first.item, history.time(first.item["settledAt"])
         trigger = unix(report["triggerTime"])
         if first.got - settled <= PROMISED_SECONDS:
             continue
-        if not any(gap.names(report, trigger) for gap in overdue):
+        stood_in = (gap for gap in overdue if gap.seen - settled <= PROMISED_SECONDS)
+        if not any(gap.names(report, trigger) for gap in stood_in):
             continue
         times: dict[str, float] = defaultdict(lambda: math.inf)
         times["metrics"] = min((got for got in scrapes if got > settled), default=math.inf)
-        for call, gap in shown:
-            end = unix(gap["to"]) if gap["to"] else math.inf
-            if report["rule"] in gap["rules"] and unix(gap["from"]) <= trigger <= end:
-                times[call["way"]] = min(times[call["way"]], call["got"])
+        for way, gap in shown:
+            if gap.seen < times[way] and gap.names(report, trigger):
+                times[way] = gap.seen
         for way in ("webhook", "stream", "list", "metrics"):
-            told = min(times[way], first.got + IN_FLIGHT_SECONDS)
-            if times[way] - settled > PROMISED_SECONDS and not timing.excused(settled, told):
-                yield f"{report_id} settled at {settled:.1f}; the {way} told at {times[way]:.1f}"
+            told = times[way]
+            if told - settled > PROMISED_SECONDS and not timing.excused(settled, told):
+                yield f"{report_id} settled at {settled:.1f}; the {way} told at {told:.1f}"
+
+
+def gaps_shown(history: History) -> Iterator[tuple[str, Coverage]]:
+    """By interface. An open gap lasts until the same one shows it closed."""
+    closed: dict[tuple[str, str], float] = defaultdict(lambda: math.inf)
+    for call in reversed(history.calls["told"]):
+        way, got = call["way"], call["got"]
+        for gap in call["gaps"]:
+            yield way, Coverage(Sighting(way, got, got, "", gap), closed[way, gap["id"]])
+            if gap["to"]:
+                closed[way, gap["id"]] = got + history.cluster_ahead
 
 
 def metrics_count_reports(history: History) -> Iterator[str]:
