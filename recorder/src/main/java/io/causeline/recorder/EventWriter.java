@@ -19,7 +19,10 @@ public abstract class EventWriter {
   /** A new class runs slowly until it is compiled, which only frequent use makes up for. */
   static final int USES_WHILE_SHARED = 2_000;
 
-  /** For tests: each writer is generated at its first use. */
+  /**
+   * For tests: each writer is generated at its first use, so that short scenes reach it. That slows
+   * rare messages. See journal/decisions/the-generated-core.md.
+   */
   private static final boolean AT_ONCE =
       Privileged.get(() -> Boolean.getBoolean("causeline.test.generate-at-once"));
 

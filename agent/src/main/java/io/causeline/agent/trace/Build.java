@@ -16,7 +16,10 @@ public record Build(String product, String version, String scala) {
   /** Its hooks name lambdas and anonymous classes by numbers, which any release may change. */
   private static final String KNOWN_FOR_SCALA_3 = "Pekko 1.1.5";
 
-  /** {@code agent/on-jars} sets this, to find out what holds on a build that is not supported. */
+  /**
+   * {@code agent/on-jars} sets this, to find out what holds on a build that is not supported. It is
+   * off because a missed hook there gives wrong verdicts. See journal/decisions/pekko-2.md.
+   */
   private static final boolean ON_TRIAL = Boolean.getBoolean("causeline.test.any-build");
 
   public static boolean isOnTrial() {

@@ -32,7 +32,11 @@ public final class Continuation {
   /** In place of a function that the callback passes by, and so is not the application's. */
   public static final Object NOT_APPLIED = new Object();
 
-  /** For tests: no continuation passes a stamp on in place of its own record. */
+  /**
+   * For tests: no continuation passes a stamp on in place of its own record. That gives the whole
+   * log to compare with, at half as many records again. See
+   * journal/decisions/records-only-where-order-branches.md.
+   */
   private static final boolean RECORDS_ALL =
       Privileged.get(() -> Boolean.getBoolean("causeline.test.records-all"));
 

@@ -37,7 +37,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A hook's entry returns the lane itself, or else a real frame, and its exit is given that.
  */
 public abstract class Lane extends OpenStep {
-  /** For tests: 0 takes the general path always, and 70 leaves the lane at 30% of the hooks. */
+  /**
+   * For tests: 0 takes the general path always, and 70 leaves the lane at 30% of the hooks. Both
+   * are slower, and record the same. See journal/decisions/short-path-in-the-agent.md.
+   */
   private static final int PERCENT =
       Privileged.get(() -> Integer.getInteger("causeline.test.lane-percent", 100));
 
