@@ -259,5 +259,6 @@ class TrafficStudiesTest {
     assertThatThrownBy(() -> suggest("truck"))
         .hasMessageContaining("Install a file with `show truck`");
     assertThatThrownBy(() -> suggest("shipmet")).hasMessageContaining("did you mean 'shipment'");
+    assertThatThrownBy(() -> suggest("order id")).hasMessageStartingWith("a key is a field");
   }
 }

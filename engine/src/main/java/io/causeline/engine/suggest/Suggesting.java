@@ -59,6 +59,9 @@ public final class Suggesting {
   }
 
   private static BadQuery notShown(String field, Recorded recorded) {
+    if (!isPath(field, recorded)) {
+      return new BadQuery("a key is a field as a rule writes it, such as order.id or getId()");
+    }
     Set<String> known = new TreeSet<>(recorded.declared().shown());
     recorded.catalog().forEach(seen -> seen.fields().forEach(it -> known.add(it.path())));
     String hint = known.contains(field) ? "" : Spelling.hint(field, known);
@@ -69,6 +72,14 @@ public final class Suggesting {
                 hint.isEmpty()
                     ? ". Install a file with `show " + field + "`, and let some traffic pass"
                     : hint));
+  }
+
+  private static boolean isPath(String field, Recorded recorded) {
+    try {
+      return recorded.compile("key", "show " + field).shown().equals(List.of(field));
+    } catch (RuleException malformed) {
+      return false;
+    }
   }
 
   /** The answer where no key is given. */

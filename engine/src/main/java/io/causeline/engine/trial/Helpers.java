@@ -4,7 +4,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 
 /** Runs an engine's tasks on other threads, and tells its driver when one has ended. */
-final class Helpers implements Executor {
+final class Helpers implements Executor, AutoCloseable {
   private final Executor threads;
   private int running;
   private boolean anyHasEnded;
@@ -45,5 +45,21 @@ final class Helpers implements Executor {
     boolean any = anyHasEnded;
     anyHasEnded = false;
     return any;
+  }
+
+  /** Waits for all tasks, whatever happens, since their scratch files go next. */
+  @Override
+  public synchronized void close() {
+    boolean isStopping = false;
+    while (running > 0) {
+      try {
+        wait();
+      } catch (InterruptedException stopping) {
+        isStopping = true;
+      }
+    }
+    if (isStopping) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -104,8 +104,11 @@ public final class RuleTrial {
     long to = window.to();
     if (!fits.isEmpty()) {
       var names = new TriedNames(recorded, fits);
-      Engine engine =
-          judge(fits, names, window, around(window, fits, marginMost).notBefore(earliest));
+      Window read = around(window, fits, marginMost).notBefore(earliest);
+      Engine engine;
+      try (var helpers = new Helpers(room.executor())) {
+        engine = judge(fits, names, window, read, helpers);
+      }
       to = Math.min(to, Math.max(window.from(), findings.checkedThrough()));
       messages = engine.messages();
       for (Fit fit : fits) {
@@ -122,7 +125,7 @@ public final class RuleTrial {
         notes);
   }
 
-  private Engine judge(List<Fit> fits, TriedNames names, Window window, Window read) {
+  private Engine judge(List<Fit> fits, TriedNames names, Window window, Window read, Helpers helpers) {
     long start = read.from();
     Situation situation = keepers.situation();
     EngineConfig config =
@@ -134,7 +137,6 @@ public final class RuleTrial {
             room.batchBytes(),
             new BatchRing(room.batches()),
             needsEveryStep ? RuleTrial::withWiderLosses : it -> it);
-    var helpers = new Helpers(room.executor());
     config.executor = helpers;
     config.naming = names;
     config.reportGetsChain = new ChainQuota(chains);

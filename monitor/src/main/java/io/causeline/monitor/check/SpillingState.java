@@ -70,6 +70,16 @@ public final class SpillingState implements StateMemory, AutoCloseable {
     return this;
   }
 
+  /**
+   * Frees its disk now, which a closed file keeps until its mappings are collected. Nothing that it
+   * has given out may be touched again.
+   */
+  public synchronized void release() throws IOException {
+    if (file.isOpen()) {
+      file.truncate(0);
+    }
+  }
+
   @Override
   public void close() throws IOException {
     file.close();

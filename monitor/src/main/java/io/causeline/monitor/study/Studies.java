@@ -23,6 +23,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +110,7 @@ public final class Studies {
       try (var spill = scratch("state", means.spillBytes);
           var indexes = scratch("indexes", cached);
           var batches = scratch("batches", cached)) {
+        try {
         return work.apply(
             new TrialRoom(
                 bytes,
@@ -118,6 +120,11 @@ public final class Studies {
                 means.threads,
                 means.executor,
                 ChainShape::groupId));
+        } finally {
+ for (SpillingState file : List.of(spill, indexes, batches)) {
+ file.release();
+ }
+ }
       } catch (IOException noDisk) {
         throw Refusal.unavailable("this monitor cannot make a scratch file: " + noDisk);
       } finally {

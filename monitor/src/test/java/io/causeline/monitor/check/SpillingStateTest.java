@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.monitor.peer.Counters;
 import java.io.IOException;
 import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,20 @@ class SpillingStateTest {
       }
 
       assertThat(chunks).extracting(chunk -> chunk.get(0)).containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
+    }
+  }
+
+  @Test
+  void aReleaseFreesTheDiskThoughTheFileIsStillMapped() throws IOException {
+    Path path = Files.createFile(dir.resolve("state"));
+    try (var sameFile = FileChannel.open(path);
+        var state = new SpillingState(path, 0, 16 * MEGABYTE, new Counters())) {
+      state.allocate(CHUNK_LONGS);
+      assertThat(sameFile.size()).isPositive();
+
+      state.release();
+
+      assertThat(sameFile.size()).isZero();
     }
   }
 
