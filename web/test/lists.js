@@ -183,9 +183,10 @@ export function listTests(given) {
       node: "west",
       lostFrom: "2027-01-04T09:59:58Z",
     };
+    const suspect = report(7, { hangsOn, neverMatched: true, matches: [] });
     const { page } = await open("suspects/r7", {
-      "suspects/r7": gap("part", { suspects: [report(7, { hangsOn })] }),
-      "suspects/r7/chain": report(7, { hangsOn }),
+      "suspects/r7": gap("part", { suspects: [suspect] }),
+      "suspects/r7/chain": suspect,
     });
 
     assert.equal(
@@ -193,6 +194,7 @@ export function listTests(given) {
       "#/gaps/loss",
     );
     await page.getByText("The loss on west began at 2027-01-04 09:59:58").waitFor();
+    await page.getByText("It is misspelt, or the gap hid them").waitFor();
     await page.close();
   });
 
