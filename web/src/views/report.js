@@ -168,7 +168,7 @@ function drawHeading({ report, gapId }, exportTrouble) {
     !report.complete && note(incomplete(report)),
     report.neverMatched === true &&
       report.matches.length === 0 &&
-      (isSuspect
+      (gapId
         ? note("No event had matched ", pattern, " by then. It is misspelt, or the gap hid them.")
         : note("No event has ever matched ", pattern, ". Is it misspelt?")),
   ];

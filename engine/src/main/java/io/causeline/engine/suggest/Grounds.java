@@ -87,9 +87,8 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
               pair.reversed > pair.inTime
                   ? "%s did not wait for %s, which came later on the clock in %d of %d cases. No path of the flow's own joined the two."
                       .formatted(trigger, other, pair.reversed, pair.triggers)
-                  : "%s was earlier on the clock than %s in %d of %d cases. In %d of them no path of the flow's own led from one to the other."
-                          .formatted(other, trigger, pair.inTime, pair.triggers, pair.racing())
-                      + (pair.reversed == 0 ? "" : " In " + pair.reversed + " it came later.");
+                  : "%s was earlier on the clock than %s in %d of %d cases.%s"
+                      .formatted(other, trigger, pair.inTime, pair.triggers, howRaced(pair));
           case EXCEPTION -> order + " nearly always" + howBroken(pair) + ".";
           case ALWAYS ->
               "%s, at most %d ms apart.".formatted(order, (pair.longestMicros + 999) / 1_000);
@@ -101,6 +100,12 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
       lines.add("Judged on later time: " + later.inWords() + ".");
     }
     return lines;
+  }
+
+  private static String howRaced(Pair pair) {
+    String unordered = " In %d of them no path of the flow's own led from one to the other.";
+    return (pair.racing() == 0 ? "" : unordered.formatted(pair.racing()))
+        + (pair.reversed == 0 ? "" : " In " + pair.reversed + " it came later.");
   }
 
   private static String howBroken(Pair pair) {

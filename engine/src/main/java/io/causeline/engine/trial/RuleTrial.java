@@ -125,7 +125,8 @@ public final class RuleTrial {
         notes);
   }
 
-  private Engine judge(List<Fit> fits, TriedNames names, Window window, Window read, Helpers helpers) {
+  private Engine judge(
+      List<Fit> fits, TriedNames names, Window window, Window read, Helpers helpers) {
     long start = read.from();
     Situation situation = keepers.situation();
     EngineConfig config =

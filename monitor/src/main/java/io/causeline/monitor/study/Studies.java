@@ -111,20 +111,20 @@ public final class Studies {
           var indexes = scratch("indexes", cached);
           var batches = scratch("batches", cached)) {
         try {
-        return work.apply(
-            new TrialRoom(
-                bytes,
-                spill,
-                indexes,
-                batches,
-                means.threads,
-                means.executor,
-                ChainShape::groupId));
+          return work.apply(
+              new TrialRoom(
+                  bytes,
+                  spill,
+                  indexes,
+                  batches,
+                  means.threads,
+                  means.executor,
+                  ChainShape::groupId));
         } finally {
- for (SpillingState file : List.of(spill, indexes, batches)) {
- file.release();
- }
- }
+          for (SpillingState file : List.of(spill, indexes, batches)) {
+            file.release();
+          }
+        }
       } catch (IOException noDisk) {
         throw Refusal.unavailable("this monitor cannot make a scratch file: " + noDisk);
       } finally {
