@@ -8,10 +8,8 @@
 The gap erred wide, and hid nothing.
 
 **Fix.** A part takes in further partitions only if they need a start less than 10 s after its own. Others get a new part of the same incident. Each part's start now follows from its own partitions alone.
-Ahead of the ledger, a monitor shows such a part only once it is 8.9 s late, where the ledger stores it from 5 s on. Otherwise it would often show one that the next entry does without.
+Ahead of the ledger, a monitor shows such a part only once it is 8.9 s late, where the ledger stores it from 5 s on. Otherwise it would often show one that the next entry does without. One that it has shown, it sends to the ledger.
 
 A part for each partition was not chosen, since an overload would then give 60 times as many.
-
-**What is left.** If the entry with a partition's progress takes 4 s to be stored, a part may be shown and never stored. The reports come with that entry.
 
 **Test.** `OverdueTest.aPartitionThatIsLateOnlyMuchLaterGetsAPartOfItsOwn`, and that seed.

@@ -13,7 +13,7 @@
 | 150010025695 | The chain was true. The verifier gave a join to the wrong one of two equal reads, and then said "two ids" | The verifier was wrong, and now first excludes the events that are settled |
 | seed-140010085852, and probably 140030051405 and 140030085038 | A trigger's waits follow each other with no break, and together pass the limit of one | Open. A later start for the wait would let `checkedThrough` move, and needs the earliest record that is awaited, where only the latest is kept |
 | seed-140010059774, 150010075301 | Where orders are unknown a report shows the three nearest that may be unordered, the three nearest that surely are, and three late ones | The contract asked for the impossible. Take two runs with the same records, in which an unlinked call does and does not order the three nearest matches. One needs the next three shown, and the other allows only six in all. The contract now names both sorts, and the verifier allows nine only in a run with an exit |
-| seed-150010015207 | `through` beside threads gives a gap in a case with no exit | Open, not traced |
+| seed-150010015207 | `through` beside threads gives a gap in a case with no exit | It passes now. We did not find out which change did that |
 | seed-166012000057, 166015000723 | A late pass makes a suspect of a trigger whose handler still runs. It is never stored, by our reading because no loss is to blame yet and its time is covered. When the outcome proves lost, it counts as shown | [Fixed](missing-suspects.md), and 166015000847 with them |
 | seed-166010000833 | A late pass replaced a race's suspect by one with guessed values | [Fixed](seed-166010000833-suspect-replaced.md) |
 | seed-196100000184 | A race's trigger has two sets of values that a loss leaves in doubt, and one is true. A pair has one id, so it gets one suspect, here with the other set | Fixed. The suspect leaves out the values in which the sets differ, and the verifier accepts that for the suspect of a race with a sequence. A second id would have changed the ids of reports |

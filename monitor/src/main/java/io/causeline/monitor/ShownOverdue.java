@@ -62,4 +62,11 @@ public record ShownOverdue(
   boolean isOnlyShown() {
     return stored.isEmpty() && !unstored.isEmpty();
   }
+
+  /** The parts that are open here, and not yet in the ledger at all. */
+  List<Gap> newParts() {
+    return unstored.stream()
+        .filter(part -> stored.stream().noneMatch(it -> it.id().equals(part.id())))
+        .toList();
+  }
 }

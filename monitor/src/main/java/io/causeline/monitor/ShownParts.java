@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps on record what this monitor has shown of the overdue gap. The ledger derives the same by
- * itself, unless the majority is lost before its next entry: it then sees only an outage.
+ * itself, unless the majority is lost before its next entry, or that entry has been on its way for
+ * seconds.
  */
 final class ShownParts {
   /** The ids of those that are on their way to the ledger. */
@@ -40,10 +41,7 @@ final class ShownParts {
 
   /** Any thread may call it. */
   synchronized void keep(ShownOverdue shown, View view, Ledger ledger) {
-    if (!shown.isOnlyShown()) {
-      return;
-    }
-    List<Gap> news = shown.unstored().stream().filter(part -> sent.add(part.id())).toList();
+    List<Gap> news = shown.newParts().stream().filter(part -> sent.add(part.id())).toList();
     if (!news.isEmpty()) {
       var unused = ledger.keepShown(news, view).whenComplete((done, failure) -> forget(news));
     }

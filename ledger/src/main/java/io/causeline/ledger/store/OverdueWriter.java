@@ -66,7 +66,7 @@ final class OverdueWriter {
     state(head.overdue.partsToState(view, head.checkedThrough, now), head, writing);
   }
 
-  /** It adds something only if the stall in which they were shown has turned into an outage. */
+  /** It adds something only if the stall in which they were shown has kept them from the ledger. */
   static void keep(Command.KeepShown shown, Head head, Database.Writing writing) {
     if (shown.closedAt() != head.overdue.closedAt()) {
       return;
