@@ -8,7 +8,7 @@
 The gap erred wide, and hid nothing.
 
 **Fix.** A part takes in further partitions only if they need a start less than 10 s after its own. Others get a new part of the same incident. Each part's start now follows from its own partitions alone.
-Ahead of the ledger, a monitor shows such a part only once it is 8.9 s late, where the ledger stores it from 5 s on. Otherwise it would often show one that the next entry does without. One that it has shown, it sends to the ledger.
+Ahead of the ledger, a monitor shows such a part only once it is 8.9 s late, where the ledger stores it from 5 s on. Otherwise it would often show one that the next entry does without. One that it has shown, it sends to the ledger. A further part is named by its rule and its slowest partition, since the two could count differently.
 
 A part for each partition was not chosen, since an overload would then give 60 times as many.
 

@@ -23,6 +23,21 @@ class ScopedRulesTest {
   private static final long LOST_WRITE = 0x7654_3210_0000_0047L;
 
   @ParameterizedTest
+  @CsvSource({"docks, true", "'', true", "billing, false"})
+  void aJoinThatIsNeverReadConcernsOnlyItsServicesRules(String service, boolean concerns)
+      throws RuleException {
+    Scene scene = new Scene(DOCKS + RULE.formatted("must be preceded by"));
+    scene.pass(ofSeconds(10));
+    scene.join("north").deployAs(service, "1");
+    scene.pass(ofSeconds(1));
+    scene.skip(ofSeconds(10));
+    scene.pass(ofSeconds(1));
+
+    assertThat(scene.gaps().stream().anyMatch(gap -> gap.reason().startsWith("north joined")))
+        .isEqualTo(concerns);
+  }
+
+  @ParameterizedTest
   @CsvSource({"docks, 1", "'', 1", "billing, 0"})
   void onlyItsServicesAndUnknownOnesHaveTriggers(String service, int triggers)
       throws RuleException {

@@ -128,8 +128,10 @@ public record Overdue(
           isOpen()
               ? new Blame(incident, parts.get(0).reason())
               : blame(view, starts.checked(it.partitions), now);
-      String id = idOf(parts.size() + added.size(), view);
       List<String> names = Objects.requireNonNull(rules.get(it));
+      // The ledger may add parts that a monitor does not show, so a count would not name them.
+      Object name = isOpen() ? names.get(0) + " " + starts.slowest(it.partitions) : added.size();
+      String id = idOf(name, view);
       added.add(part(id, names, it.from, blame.reason, it.partitions).partOf(blame.incident));
     }
     return added;
@@ -178,7 +180,7 @@ public record Overdue(
   }
 
   /** It does not depend on the time, so a part is stored under the id with which it was shown. */
-  private String idOf(int part, View view) {
+  private String idOf(Object part, View view) {
     return Codec.digest(
         ("overdue " + view.lineageId() + " " + closedAt + " " + part).getBytes(UTF_8));
   }

@@ -2,6 +2,8 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.StoredRules.Installed;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,11 @@ final class OverdueStarts {
 
   /** How far all of these partitions have come. */
   long checked(List<Integer> partitions) {
-    return partitions.stream().mapToLong(checkedThrough::get).min().orElseThrow();
+    return checkedThrough.get(slowest(partitions));
+  }
+
+  int slowest(List<Integer> partitions) {
+    return Collections.min(partitions, Comparator.comparing(checkedThrough::get));
   }
 
   /** The earliest start of these rules, or {@link Long#MAX_VALUE} if none needs a gap. */

@@ -108,6 +108,7 @@ public final class GapBook {
     for (NodeState node : roster.all()) {
       if (Joins.mayBeUnread(node, from) && node.joinedAt() <= to) {
         Map<String, Long> installedAt = plan.edition().concernedBy(node.begunAt(), node.joinedAt());
+        plan.edition().sparedByJoinOf(node).forEach(installedAt::remove);
         Joins.gap(node, installedAt, progress.skewSince(node.begunAt())).ifPresent(joins::add);
       }
     }

@@ -1,6 +1,7 @@
 package io.causeline.engine.host;
 
 import io.causeline.report.InstalledClause;
+import io.causeline.report.NodeState;
 import io.causeline.rules.Rule;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +58,17 @@ public record RuleEdition(
     rules.forEach(rule -> installedAt.put(rule.rule().name(), rule.installedAt()));
     pastDuring(from, to).forEach(it -> installedAt.merge(it.name(), it.installedAt(), Math::min));
     return installedAt;
+  }
+
+  /** Those of the present rules that can have had no trigger on a node before it joined. */
+  public List<String> sparedByJoinOf(NodeState node) {
+    List<PastRule> past = pastDuring(node.begunAt(), node.joinedAt());
+    return rules.stream()
+        .map(InstalledRule::rule)
+        .filter(rule -> !rule.services().include(node.service()))
+        .map(Rule::name)
+        .filter(name -> past.stream().noneMatch(it -> it.name().equals(name)))
+        .toList();
   }
 
   /**

@@ -58,6 +58,9 @@ public final class UnreadJoins {
     view.rules().rules().stream()
         .filter(Installed::on)
         .forEach(rule -> installedAt.putIfAbsent(rule.name(), rule.installedAt()));
+    if (rules.version() == view.rules().version()) {
+      rules.sparedByJoinOf(node).forEach(installedAt::remove);
+    }
     return Joins.gap(node, installedAt, Timing.CLOCK_ERROR_MAX);
   }
 }
