@@ -44,11 +44,17 @@ By the profile those visits now cost 80 ns a message, and would cost 35 to 40. T
 
 ## Is it right?
 
-`lab/conformance/run compare` gave equal findings with and without the short paths in 1,399 of 1,400 cases. Seed 7000000078, which has a slow network, differs in its gaps and counts without this change too. Both of its runs pass the verifier.
+`lab/conformance/run compare` gave equal findings with and without the short paths in 1,399 of 1,400 cases. Seed 7000000078 differed in its gaps and counts, and both of its runs pass the verifier.
+Traces of both are the same until the general path asks about an order that the short path did not need. No verdict is wrong, and two things follow from that question:
 
-`PlainJudgeTest` has the agendas' scenes and two more. Each of the 23 mutants `plain-*` is caught. Two guards have no mutant, since no scene told them apart:
+- The case has a slow network, so every later message comes at another time, and other records come too late. That changes the counts.
+- We took that for all of it, but the gaps differed on a prompt network too. A silence ends at the same moment in both, and its gap is widened by the clock errors known in that turn: 240 ms in one run, and none in the other.
 
-| Guard | Without it |
+So `compare` now demands that both paths pass the verifier, which it did not before, and equal findings on a prompt network, but for the exact end of a silence.
+
+`PlainJudgeTest` has the agendas' scenes and two more. Two guards at first had no mutant:
+
+| Guard | Found |
 |---|---|
-| The clause's budget is not spent | A plain trigger is rightly held, where the general path leaves it unchecked |
-| The row has no notes | By our reading, a trigger that holds its partition back has a closed window or a suspect, which other guards see |
+| The clause's budget is not spent | It is deleted. Without it a plain trigger is rightly held, at less cost than its gap |
+| The row has no notes | We had read it as needless, and were wrong. A trigger that has waited for an undecided end of its history needs it, and `plain-notes-ignored` is now caught |

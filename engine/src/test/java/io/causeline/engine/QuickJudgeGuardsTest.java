@@ -194,6 +194,22 @@ class QuickJudgeGuardsTest {
     assertThat(scene.counts("r").held()).isZero();
   }
 
+  @Test
+  void aPlainTriggerThatWaitedForAnEndOfItsHistoryStopsHoldingBack() throws RuleException {
+    Scene scene =
+        scene(
+            """
+            history from Shop sends Hurry(shipment: s) until Dock receives Load(shipment: s)
+            when Shop sends Bill(shipment: s) must be followed by Shop sends Paid(shipment: s)""");
+    SlowDock yard = new SlowDock(scene).beginsSlowStep();
+    scene.pass(ofSeconds(1));
+    Instant stashed = scene.now();
+    yard.ends(WITHDRAWN);
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.checkedThrough()).isAfter(stashed);
+  }
+
   private Scene scene(String body) throws RuleException {
     config.judgesQuickly = quickly;
     return new Scene(config, rule(body));

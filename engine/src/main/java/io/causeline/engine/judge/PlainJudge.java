@@ -61,7 +61,6 @@ final class PlainJudge {
         || clock > frontier
         || (word & (Use.UNSURE | Use.WATCHING)) != 0
         || (Use.state(word) != NEW && Use.state(word) != OPEN)
-        || key.scope.isOutOfWork(check, frontier)
         || lifecycle.mayHaveSuspect(row.id(cell), clock)) {
       return QuickJudge.UNSURE;
     }

@@ -1,5 +1,7 @@
 package io.causeline.conformance;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +16,8 @@ final class BothPaths {
 
   /**
    * A question that the short path saves changes when a slow or lossy network delivers all later
-   * messages, and so what comes too late. There both paths must pass the verifier, and they must
-   * agree on a network that is neither.
+   * messages, and so what comes too late. So both paths must pass the verifier there, and agree
+   * on a network that is neither.
    */
   Case.Result run(Case drawn) {
     Case prompt = drawn.without(Twist.SLOW_NETWORK).without(Twist.LOST_MESSAGES);
@@ -28,13 +30,12 @@ final class BothPaths {
     return new Case.Result(result.outcome(), faults, result.claims());
   }
 
-  /** Its only faults are differences. */
   private Case.Result compare(Case drawn) {
     List<Object> quick = new ArrayList<>();
     List<Object> general = new ArrayList<>();
     Case.Result result = drawn.run(true, monitors -> note(monitors, quick, taken));
-    drawn.run(false, monitors -> note(monitors, general, takenThoughOff));
-    List<String> faults = new ArrayList<>();
+    List<String> faults = new ArrayList<>(result.faults());
+    faults.addAll(drawn.run(false, monitors -> note(monitors, general, takenThoughOff)).faults());
     List<String> parts = List.of("reports", "gaps", "counts", "suspects");
     for (int at = 0; at < parts.size(); at++) {
       if (quick.isEmpty() || general.isEmpty() || !quick.get(at).equals(general.get(at))) {
@@ -48,8 +49,14 @@ final class BothPaths {
     judgedQuickly.addAndGet(monitors.engine.judgedQuickly());
     Ledger ledger = monitors.ledger;
     findings.add(Json.MAPPER.valueToTree(ledger.reports));
-    findings.add(Json.MAPPER.valueToTree(ledger.gaps.all()));
+    findings.add(ledger.gaps.all().stream().map(BothPaths::comparable).toList());
     findings.add(ledger.counts.byRule());
     findings.add(ledger.cleared);
+  }
+
+  /** A silence's end is widened by the clock errors that are known in the turn that closes it. */
+  private static ObjectNode comparable(Gap gap) {
+    ObjectNode tree = Json.MAPPER.valueToTree(gap);
+    return gap.id().startsWith(Gap.SILENCE) ? tree.put("to", gap.to() != null) : tree;
   }
 }
