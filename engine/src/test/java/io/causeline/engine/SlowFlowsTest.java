@@ -120,6 +120,33 @@ class SlowFlowsTest {
     assertThat(busy.scene.engine.questions()).isLessThan(hasHeard ? Long.MAX_VALUE : 15);
   }
 
+  /** A hash changes the actor's identity, so the search's two sides do not meet on the actor. */
+  @Test
+  void oldNewsHidesNoneOfAnActorsOwnRecordsFromASearch() throws RuleException {
+    String rules =
+        """
+            rule counted {
+              when Truck(t) receives Release
+              must be followed by Truck(t) sends Confirm within 5 steps or 1h
+            }
+            rule acked {
+              when any sends Confirm(shipment: s)
+              must be preceded by any sends Ack(shipment: s) within 1m
+            }
+            """;
+    var busy = new Backlog(rules);
+    busy.scene.pass(ofSeconds(1));
+    busy.truck.receives(busy.mailbox.remove()).sends(new Ack(7));
+    busy.scene.apply("hash actor Truck\n" + rules);
+    busy.scene.east.takePlan();
+    busy.scene.west.takePlan();
+    busy.work(40);
+    busy.truck.receives(busy.mailbox.remove()).sends(new Confirm(7));
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(busy.scene.counts("acked").held()).isEqualTo(1);
+  }
+
   /** The clerk's node has lower ids than the dock's, which says nothing of their order. */
   @ParameterizedTest(name = "the dock feeds it too: {0}")
   @ValueSource(booleans = {false, true})

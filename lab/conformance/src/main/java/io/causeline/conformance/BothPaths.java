@@ -16,8 +16,8 @@ final class BothPaths {
 
   /**
    * A question that the short path saves changes when a slow or lossy network delivers all later
-   * messages, and so what comes too late. So both paths must pass the verifier there, and agree
-   * on a network that is neither.
+   * messages, and so what comes too late. So both paths must pass the verifier there, and agree on
+   * a network that is neither.
    */
   Case.Result run(Case drawn) {
     Case prompt = drawn.without(Twist.SLOW_NETWORK).without(Twist.LOST_MESSAGES);
