@@ -5,7 +5,7 @@ It proposes races, rare exceptions and what always held. The quick reader only p
 
 ## On the lab
 
-The ranking was tuned on these two, so they show little about other applications. Both ran before the last change of the ranking.
+The ranking was tuned on these two, so they show little about other applications.
 
 | Check | Result |
 |---|---|
@@ -31,7 +31,24 @@ About five of those restate rules that had been written by hand. The list of key
 
 **A newcomer's application,** a pharmacy that must wait for two answers before it dispenses, was tried after all tuning. Of ten proposals, one was a clue and one was worth keeping.
 The real rule, `Cleared` before `Dispense`, held 437 times and was broken 10 times. **It was never proposed,** before the fix or after, even with `--limit 100`, and the first proposal still failed after the fix.
-From reading the code, the likely cause is that one fault gets only its closest pair, here `Screen` before `Approved`, and that a join keeps only its later branch. Mend this first: a join is the usual race.
+
+## Joins
+
+One fault got only its closest pair, there `Screen` before `Approved`. But no program can keep that order: it only says which of two branches was ahead.
+And `Cleared` before `Dispense` was dropped as implied, since `Approved` nearly always lay between them. A join that either answer wins was no candidate at all.
+
+| Way | Verdict |
+|---|---|
+| Move a chosen pair on to the step after the answer | It mends the rare case only, and the fixed program would still have a race |
+| **Find the join itself** | Chosen. One actor has two answers, asked for neither after it had the other, and a next step is caused by one of them |
+
+That step is held against each answer, however often it came late. Pairs across the two branches are dropped, unless no recorded step follows.
+
+`TrafficStudiesTest` has the answer late in one flow of 30, of 3 and in all, and the fixed program. Six of those seven cases failed before.
+We then wrote the pharmacy again in typed Pekko, with one answer by `ask`, so this is not blind. Of 400 flows 10 were broken. The real rule came first and was the only race, and the fixed program had none.
+Both checks on the lab passed again, with the same counts. Ditto and the ten planted bugs were not run again.
+
+A step that rightly needs only one of the answers, or takes the first that comes, is proposed as a race. Two answers of one class are not taken for a join.
 
 ## Wrong guesses
 
@@ -45,4 +62,3 @@ From reading the code, the likely cause is that one fault gets only its closest 
 - At the reference load, about 40% of the triggers that look far back were unchecked in the scoring.
 - `map` shows neither an ask's reply nor dead letters.
 - `catalog` lists "Main starts" for a class that only encloses actors.
-- `--key` with a malformed name advises a `show` that would not compile.

@@ -34,14 +34,36 @@ At 20,000 messages a second from 20 simulated nodes, for 30 s, all 20 reference 
 | The same from the archives | **8,347 of 8,656**, in 172 s | All |
 
 No violation was false. About 2 million triggers were unchecked, under gaps, since the state outgrew the trial's share of the heap.
-It now spills to a scratch file. A unit test covers that, but the run has not been repeated, so exactness at this load is not shown.
 
-`paid-release` was not profiled. It reads a further minute before the tried one, and its searches and chains fetch and link old slices again.
+## Earlier slices in scratch files
+
+A profile at a tenth of the load had 64% of the trial's samples in linking. Most of that was a slice being linked again, for a search, since its index had left the heap.
+A live monitor has a file for those indexes, and the trial had none. It also had only about the last ten seconds of batches, and fetched a whole slice again to read one piece.
+
+The same minute of `paid-release` was then tried with each variant, once each, on the cluster above after its load had ended. All gave 4,277,310 triggers and 803 violations.
+
+| Variant | Time |
+|---|---|
+| Batches in a ring on disk | 74 s |
+| Indexes on disk | 49 s |
+| **Both** | **32 s**, and 44 s under the load |
+| Both, with turns of 40 slices in place of 10 | 30 s |
+| Both, with no archive of the trial's own | 29 s |
+| Both, with no chain | 33 s |
+
+The last three are within what one run can tell, and were not kept. With neither file it was not run again, so 115 s is from another run, under load.
+
+**The spill did not make a trial exact.** All 20 rules on a run of 170 s still listed only 7,232 of 7,343 violations, with 396,479 triggers unchecked.
+Rows can go to a file, but each key takes 48 bytes of heap, as do ended histories and living entities in part. One monitor must hold all five's, and had room for 4 million.
+So keys now get the heap that rows and batches no longer need: 14 million with a heap of 8 GB.
 
 ## Wrong guesses
 
 - The engine judges triggers from before a rule's installation. So the time before the tried one runs under a plan with no triggers.
 - Chains cost far more than verdicts: 8,227 violations took 57 s of processor time, and 1.7 s if all held. So only a rule's first 300 get one.
+- We took chains to be what made `paid-release` slow. Without any, it took as long.
+- `bench/try` compared a trial's violated triggers with the number of reports. A concurrent pair is one report, so it now compares ids with ids and counts with counts.
+- A closed scratch file keeps its disk until its mappings are collected, which can take long in a large heap. A trial now waits for its threads, and cuts its files to nothing.
 - The archive dropped empty pieces, though they can declare a loss. It now keeps those. [In older archives an idle node counts as lost](../bugs/upgrades/trial-on-an-old-archive.md).
 
 ## What is open
@@ -52,4 +74,4 @@ It now spills to a scratch file. A unit test covers that, but the run has not be
 - Editing the clause that covers a send makes that send's past unavailable.
 - A trial's gaps use the live wording, such as "before the rule was installed", where they mean before the records began.
 - A suspect just after a `show` was installed asked whether its pattern was misspelt. The command and the page now say that the gap may have hidden the matches.
-- Events that users could not write are not begun: a Kafka commit, a deletion of durable state, "this very actor", a given entity's child, and a window on `then`.
+- Searches beyond two minutes go to the trial's own small archive. Under heavy load that holds only seconds, so those are gaps.
