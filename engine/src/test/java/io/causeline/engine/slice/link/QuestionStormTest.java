@@ -9,9 +9,12 @@ import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class QuestionStormTest extends OneSliceOwner {
+  private final List<String> answered = new ArrayList<>();
   private long stopwatch;
   private long microsPerReading;
 
@@ -24,7 +27,29 @@ class QuestionStormTest extends OneSliceOwner {
   }
 
   @Override
-  public void toKeyOwner(String monitor, byte[] message) {}
+  public void toKeyOwner(String monitor, byte[] message) {
+    answered.add(monitor);
+  }
+
+  @Test
+  void aNarrowQuestionWaitsForNoWideSearch() {
+    microsPerReading = 25_000;
+    ask("searcher", 500, 4_096);
+    ask("reporter", 1, 49);
+    tick();
+
+    assertThat(answered).containsExactly("reporter", "searcher");
+  }
+
+  @Test
+  void wideSearchesGoOnAmongAnyNumberOfNarrowQuestions() {
+    microsPerReading = 25_000;
+    ask("reporter", 500, 49);
+    ask("searcher", 1, 4_096);
+    tick();
+
+    assertThat(answered).contains("searcher");
+  }
 
   @Test
   void questionsThatDecodeLittleAreSharedForAsLongAsTheyFillTheirTurns() {
@@ -38,16 +63,20 @@ class QuestionStormTest extends OneSliceOwner {
   }
 
   private int helpersCalledInATurn() {
-    long[] record = {Stamp.record(1, 1)};
-    var question =
-        new Question(Question.Kind.PAST, Walk.OWN, new long[] {FIRST}, record, 0, now, 9);
-    Letters letters = new Letters();
-    for (int ticket = 0; ticket < 10; ticket++) {
-      question.write(letters.begin("", Messages.Part.QUESTION).varint(ticket));
-    }
-    letters.send(owner::receive);
+    ask("", 10, 9);
     linking.clear();
     tick();
     return linking.size();
+  }
+
+  private void ask(String monitor, int times, int limit) {
+    long[] record = {Stamp.record(1, 1)};
+    var question =
+        new Question(Question.Kind.PAST, Walk.OWN, new long[] {FIRST}, record, 0, now, limit);
+    Letters letters = new Letters();
+    for (int ticket = 0; ticket < times; ticket++) {
+      question.write(letters.begin(monitor, Messages.Part.QUESTION).varint(ticket));
+    }
+    letters.send(owner::receive);
   }
 }
