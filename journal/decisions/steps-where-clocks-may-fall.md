@@ -40,6 +40,9 @@ Two smaller changes came from reading and from the new test:
 - News replaced the older step's own clock even where it gained only a hop of 2 ms. But that clock needs only two nodes' errors. News is now used only if it adds an eighth.
 - A trigger that had once counted no step asked a question at its next visit, where the tallies still showed none.
 
+Of the seven mutants `feed-*`, the property test catches four, with `ONE_FEEDER`, and unit tests the others. Its first form had five feeds in 60 cases, and missed both mutants that were tried.
+It also passed 250 cases with a fall always feared, which is where feeds say yes.
+
 ## What each gains
 
 `bench/run reference --rate 150000 --nodes 42 --seconds 18 --seed 311 --stall 4000 --clock-error 100000 --rules paid-release.rules`, with `Coverage.fallSince` patched to fear a fall always.
@@ -53,6 +56,11 @@ An error of 100 ms at this rate stands for 10 ms at the reference load's. These 
 | All | **2,425** | **2,060** |
 
 The machine was too crowded to time them.
+
+## Keeping a wide search's cost to itself
+
+A slice's owner answered questions in their order, 48 at a time. So in a storm each round of a report's chain waited behind all the searches, and a batch of wide ones held up the cells.
+Questions about over 128 records now have a queue of their own. They come after the others' replies are sent, twelve at a time, and at least one batch in each turn. `QuestionStormTest` shows the order. Its gain under load was not measured by itself.
 
 ## What is left
 
