@@ -1,6 +1,7 @@
 """Calls a monitor's HTTP API."""
 
 import json
+import random
 import ssl
 import urllib.error
 import urllib.request
@@ -19,6 +20,12 @@ BASIS = "Causeline-Basis"
 def source_of_basis(path: str) -> str:
     """The path that gives the number which a change's header must hold."""
     return "outage" if path.endswith("monitors/recover") else "basis"
+
+
+def long_basis(path: str, number: int) -> str:
+    """The header as the command sends it. It means the same, and releases before 0.8.0 take it."""
+    is_plain = source_of_basis(path) == "outage"
+    return str(number) if is_plain else f"{random.SystemRandom().getrandbits(63)} {number} {number}"
 
 
 def change_headers(url: str, timeout: float = 15) -> dict[str, str]:
@@ -82,7 +89,7 @@ class Client:
         method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
         headers = {"Content-Type": "application/json"}
         if body is not None:
-            headers[BASIS] = str(self.basis(path) if basis is None else basis)
+            headers[BASIS] = long_basis(path, self.basis(path) if basis is None else basis)
         was_open = self.link.sock is not None
         try:
             self.link.request(method, "/api/v1/" + path, text, headers)
