@@ -28,3 +28,8 @@ That fits the run: it had losses, starved monitors, and `paid-release`, whose wi
 **Test.** `OpenMatchInAReplayTest`. The simulation's rules count no steps, so it could not have found this.
 
 **Read, with no fault found:** two owners at once, gaps that are stated again after they were called checked, a stale oldest open match just after a late pass, and the lacks of a node that is declared gone.
+
+## The simulation's `Churn`
+
+It loses up to three machines for good, under faults that overlap with no limit, and demands only that no answer is wrong or missing.
+Two of its first 21 seeds had a "silent miss, ahead of the ledger", and both were the oracle's. A match had a stored gap, and was broken only while the ledger stalled. The oracle then looked only at the overdue gap. It now also takes a stored gap that stands.

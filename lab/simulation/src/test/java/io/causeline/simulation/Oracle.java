@@ -131,7 +131,9 @@ final class Oracle {
       if (overdue.after(0).stream().anyMatch(part -> covers(part, violation))) {
         noteAnswer(violation);
       } else if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK
-          < overdue.checkedThrough()) {
+              < overdue.checkedThrough()
+          // A match may have had its gap before it was broken, with no write since.
+          && world.ledger.gaps.values().stream().noneMatch(it -> leavesUnchecked(it, violation))) {
         throw new AssertionError("silent miss, ahead of the ledger: " + violation);
       }
     }
