@@ -35,12 +35,15 @@ So if an actor takes three steps in a piece, and all that reaches it there is a 
 The key's owner follows feeds back, piece by piece, until their news is older than the trigger by the whole error. If each highest cause is below the trigger's id, no older step follows it. The same lets a count wait while the message is still in the queue.
 Each feed names the record before it, so feeds hold in slices that lack other nodes, where tallies do not.
 
+**The first form was useless on real traffic.** In a tape of two real JVMs, none of 2,008 busy pieces had a feed, since a truck reads an old future before each send. The simulator has no such read.
+A feed now also names the highest result of its own node that was read, which must lie in a slice before the trigger's error. Then 1,960 had one.
+
 Two smaller changes came from reading and from the new test:
 
 - News replaced the older step's own clock even where it gained only a hop of 2 ms. But that clock needs only two nodes' errors. News is now used only if it adds an eighth.
 - A trigger that had once counted no step asked a question at its next visit, where the tallies still showed none.
 
-Of the seven mutants `feed-*`, the property test catches four, with `ONE_FEEDER`, and unit tests the others. Its first form had five feeds in 60 cases, and missed both mutants that were tried.
+Of the eight mutants `feed-*`, the property test catches four, with `ONE_FEEDER`, and unit tests the others. Its first form had five feeds in 60 cases, and missed both mutants that were tried.
 It also passed 250 cases with a fall always feared, which is where feeds say yes.
 
 ## What each gains

@@ -752,6 +752,12 @@ final class Scene {
       return receives(fromOutside("wake"));
     }
 
+    /** Reads a future's result in the step that this entity has just begun. */
+    Entity waitsFor(Sent result) {
+      agent.recorder().waited(context, result.message(), result.id(), result.bits());
+      return this;
+    }
+
     /** Sends from the step that this entity has just begun. */
     Sent sends(Object message) {
       agent.recorder().send(context, message);

@@ -120,6 +120,22 @@ class SlowFlowsTest {
     assertThat(busy.scene.engine.questions()).isLessThan(hasHeard ? Long.MAX_VALUE : 15);
   }
 
+  @Test
+  void stepsCountOnceAResultHasToldOfTheTrigger() throws RuleException {
+    var busy = new Backlog(CONFIRMED);
+    Entity clerk = busy.scene.west.start("Clerk", 1);
+    busy.work(20);
+    Sent release = busy.dock.wakes().sends(new Release(7));
+    Sent result = clerk.receives(busy.dock.wakes().sends("later")).sends("result");
+    busy.truck.receives(busy.mailbox.remove()).waitsFor(result);
+    busy.work(20);
+    IntStream.range(0, 4).forEach(at -> busy.truck.receives(busy.mailbox.remove()));
+    busy.truck.receives(release).sends(new Confirm(7));
+    busy.scene.pass(ofSeconds(2));
+
+    assertThat(shipments(busy.scene.reports())).containsExactly(7L);
+  }
+
   /** A hash changes the actor's identity, so the search's two sides do not meet on the actor. */
   @Test
   void oldNewsHidesNoneOfAnActorsOwnRecordsFromASearch() throws RuleException {

@@ -82,6 +82,7 @@ class UnequalClocksTest {
     another.associatesWith(scene.east);
     Entity dock = scene.east.start("Dock", 1);
     Entity truck = scene.west.start("Truck", 7);
+    Sent shardingIsReady = scene.west.thread("main").sends("ready");
     pass(scene, slow, 20);
     if (behind == 0) {
       another.fallsSilent();
@@ -103,7 +104,7 @@ class UnequalClocksTest {
       }
       while (mailbox.size() > 10 * behind) {
         Sent next = mailbox.remove();
-        truck.receives(next);
+        truck.receives(next).waitsFor(shardingIsReady);
         if (next.message() instanceof Release) {
           truck.sends(new Confirm(7));
         }

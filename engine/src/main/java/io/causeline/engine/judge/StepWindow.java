@@ -108,8 +108,15 @@ final class StepWindow {
     return !row.is(cell, Cell.ON_STRAND)
         && !trial.check.asksAgainLater
         && isInAnotherOrder(trial.cell, cell)
-        && key.scope.recentSteps.isFedBefore(
-            row.actor(cell), lastOlderStep, trial.record, earliestAfter(trial));
+        && key.scope.recentSteps.isFedBefore(row.actor(cell), lastOlderStep, asEvent(trial));
+  }
+
+  private RecentSteps.Event asEvent(Trial trial) {
+    long from = earliestAfter(trial);
+    return new RecentSteps.Event(
+        readEarlyBy(trial) == 0 ? trial.record : Stamp.NONE,
+        from,
+        record -> key.allUpToAreBefore(record, from));
   }
 
   /** What an actor has heard says nothing of what it did itself. */
@@ -139,11 +146,11 @@ final class StepWindow {
   /** Whether the outlines show no more steps from the trigger on, over all incarnations. */
   private boolean tookAtMost(int steps, Trial trial, long until, boolean byNews) {
     long from = earliestAfter(trial);
-    long event = readEarlyBy(trial) == 0 ? trial.record : Stamp.NONE;
+    RecentSteps.Event event = byNews ? asEvent(trial) : null;
     RecentSteps recent = key.scope.recentSteps;
     return !trial.check.asksAgainLater
         && recent.covers(key.plan.edition().version(), until)
-        && recent.tookAtMost(steps, trial.stepper().address(), from, until, byNews, event)
+        && recent.tookAtMost(steps, trial.stepper().address(), from, until, event)
         && uncountable(trial, from, until) == null
         && !key.coverage.ofAllServices().lacksLinks(from, until);
   }

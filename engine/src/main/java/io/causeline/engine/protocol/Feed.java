@@ -4,18 +4,19 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * A busy actor's records in one piece, if all that reached them from outside came from one node.
- * That node's records have ids in their order, so a feed shows with no clock which steps cannot
- * follow one of its events. See journal/decisions/steps-where-clocks-may-fall.md.
+ * A busy actor's records in one piece, if all that reached them from outside came from one node,
+ * but for futures' results. That node's records have ids in their order, so a feed shows with no
+ * clock which steps cannot follow one of its events. See
+ * journal/decisions/steps-where-clocks-may-fall.md.
  *
  * <pre>
- * fingerprint, above the number of points | actor | previous | news | points: record, highest cause
+ * fingerprint, above the number of points | actor | previous | news | result | points: record, highest cause
  * </pre>
  *
  * The points are in their order, and the last is of the actor's last record.
  */
 public final class Feed {
-  private static final int POINTS = 4;
+  private static final int POINTS = 5;
 
   private final long[] words;
   private final int start;
@@ -27,11 +28,12 @@ public final class Feed {
 
   /** Returns where it starts, for {@link #addPoint}. */
   public static int begin(
-      LongArrayList out, int fingerprint, long actor, long previous, long news) {
+      LongArrayList out, int fingerprint, long actor, long previous, long news, long result) {
     out.add((long) fingerprint << Integer.SIZE);
     out.add(actor);
     out.add(previous);
     out.add(news);
+    out.add(result);
     return out.size() - POINTS;
   }
 
@@ -63,6 +65,14 @@ public final class Feed {
   /** Nothing that led to the records before these, from outside their order, has a later clock. */
   public long news() {
     return words[start + 3];
+  }
+
+  /**
+   * The highest of its own node's results that it has read, or {@link Stamp#NONE}. The points leave
+   * those out, since sharding reads one old future for each send.
+   */
+  public long result() {
+    return words[start + 4];
   }
 
   public long last() {

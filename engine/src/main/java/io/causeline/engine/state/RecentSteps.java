@@ -8,10 +8,21 @@ import io.causeline.wire.Stamp;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** At most how many steps each actor took in the last slices that one pass has taken. */
 public final class RecentSteps {
   private static final int SLICES_KEPT = 64;
+
+  /**
+   * Another actor's record, which steps may follow.
+   *
+   * @param record {@link Stamp#NONE} if ids prove nothing of it
+   * @param from nothing with a lower clock follows it
+   * @param isEarlier whether all of a node's records up to one surely have such a clock
+   */
+  public record Event(long record, long from, LongPredicate isEarlier) {}
 
   private record Taken(long slice, long latestEarlier, SteppedActors actors) {}
 
@@ -55,21 +66,19 @@ public final class RecentSteps {
   /**
    * Whether all actors with an address surely took no more steps between two clocks.
    *
-   * @param byNews whether to leave out the steps of an actor that had heard nothing of that time
-   * @param event with that, also those that feeds show not to follow this record, if it is one
+   * @param event if given, the steps are left out that news or feeds show not to follow it
    */
-  public boolean tookAtMost(
-      int steps, long address, long from, long until, boolean byNews, long event) {
+  public boolean tookAtMost(int steps, long address, long from, long until, @Nullable Event event) {
     int fingerprint = Outline.fingerprint(address);
     int left = steps;
     for (Taken slice : taken) {
       int own = slice.slice > Slices.of(until) ? 0 : slice.actors.stepsOf(fingerprint);
-      if (byNews && own > 0) {
+      if (event != null && own > 0) {
         if (slice.actors.newsOf(fingerprint) < from) {
           return left > 0;
         }
         Feed feed = slice.actors.onlyFeedOf(fingerprint);
-        if (feed != null && isFedBefore(feed.actor(), feed.last(), event, from)) {
+        if (feed != null && isFedBefore(feed.actor(), feed.last(), event)) {
           return true;
         }
       }
@@ -83,12 +92,8 @@ public final class RecentSteps {
     return false;
   }
 
-  /**
-   * Whether feeds show that none of an actor's records, up to one of them, follows an event.
-   *
-   * @param event another actor's record, which nothing before {@code from} follows
-   */
-  public boolean isFedBefore(long actor, long record, long event, long from) {
+  /** Whether feeds show that none of an actor's records, up to one of them, follows an event. */
+  public boolean isFedBefore(long actor, long record, Event event) {
     long upTo = record;
     for (Taken slice : withFeeds) {
       List<Feed> feeds = slice.actors.feedsOf(actor);
@@ -96,14 +101,16 @@ public final class RecentSteps {
         Feed feed = feeds.get(at);
         if (Stamp.node(feed.last()) != Stamp.node(upTo) || feed.previous() >= upTo) {
           continue;
-        } else if (feed.last() < upTo || !feed.isFedBefore(event, upTo)) {
+        } else if (feed.last() < upTo
+            || !feed.isFedBefore(event.record, upTo)
+            || (feed.result() != Stamp.NONE && !event.isEarlier.test(feed.result()))) {
           return false;
-        } else if (feed.news() < from) {
+        } else if (feed.news() < event.from) {
           return true;
         }
         upTo = feed.previous();
       }
-      if (slice.slice < Slices.of(from) - 1) {
+      if (slice.slice < Slices.of(event.from) - 1) {
         break;
       }
     }

@@ -44,11 +44,14 @@ final class Feeds {
     }
     // The first step after a stall may have no news, and any later one's holds for it too.
     long oldest = Long.MAX_VALUE;
-    for (int at = 0; at < lastFirst.size(); at++) {
-      oldest = Math.min(oldest, news.applyAsLong(lastFirst.getInt(at) - first));
+    long result = Stamp.NONE;
+    for (int each = 0; each < lastFirst.size(); each++) {
+      int at = lastFirst.getInt(each);
+      oldest = Math.min(oldest, news.applyAsLong(at - first));
+      result = readsOwnNodesResult(records, at) ? Math.max(result, records.cause(at)) : result;
     }
     long previous = records.previous(lastFirst.topInt());
-    int feed = Feed.begin(words, fingerprint, records.actor(last), previous, oldest);
+    int feed = Feed.begin(words, fingerprint, records.actor(last), previous, oldest, result);
     long highest = Stamp.NONE;
     while (!lastFirst.isEmpty()) {
       int at = lastFirst.popInt();
@@ -85,15 +88,24 @@ final class Feeds {
     long cause = records.cause(position);
     return cause == records.previous(position)
             || (records.hops.hop(position) & Hops.CAUSE_IS_OWN) != 0
+            || readsOwnNodesResult(records, position)
         ? Stamp.NONE
         : cause;
+  }
+
+  private static boolean readsOwnNodesResult(Records records, int position) {
+    long cause = records.cause(position);
+    return records.type(position).readsResult()
+        && Stamp.isRecord(cause)
+        && Stamp.node(cause) == Stamp.node(records.previous(position));
   }
 
   /** Nothing leads to such a record but the two that it names. */
   private static boolean isPlain(RecordType type) {
     return (type.kind == RecordKind.STEP
             || type.kind == RecordKind.SEND
-            || type.kind == RecordKind.ASIDE)
+            || type.kind == RecordKind.ASIDE
+            || type.readsResult())
         && type.mark() == Mark.NONE
         && !type.hidesCauses()
         && !type.isUndecided();
