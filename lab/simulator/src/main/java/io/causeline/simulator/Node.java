@@ -241,7 +241,7 @@ final class Node {
             kind.isNodeLocal() ? number : id,
             message,
             truthId,
-            thread.stampId(),
+            to == number ? thread.stampId() : recorder.forPeer(thread.stampId()),
             thread.stampBits(),
             hops + 1,
             withThis);
