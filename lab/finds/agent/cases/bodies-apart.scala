@@ -54,7 +54,9 @@ object Main extends Case {
       def curl(kind: String, k: String, verbs: String*) = {
         val options = Map("http2" -> "--http2-prior-knowledge", "upgraded" -> "--http2").get(way).toSeq ++
           (if (kind == "socket") upgrade.flatMap(Seq("-H", _)) else Nil) ++
-          (if (Set("left", "socket")(kind) && !k.contains("cut")) Seq("-m", "0.5") else Nil)
+          (if (Set("left", "socket")(kind) && !k.contains("cut")) Seq("-m", "0.5") else Nil) ++
+          // curl gives up if it finds over 32 KB behind the answer to an upgrade, and the last row is then never made.
+          (if (kind == "long") Seq("--retry", "9", "--retry-all-errors", "--retry-delay", "1") else Nil)
         Seq("curl", "-s", "--noproxy", "*") ++ options ++ verbs.map(verb => s"http://127.0.0.1:$port/$verb?k=$k&kind=$kind")
       }
       def get(kind: String, k: String, verbs: String*) = curl(kind, k, verbs: _*) ! ProcessLogger(_ => ())

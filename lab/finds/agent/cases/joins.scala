@@ -15,11 +15,14 @@ object Main extends Case {
     implicit val shift: ContextShift[IO] = IO.contextShift(blockingPool)
     val runtime = zio.Runtime.default
     def nap(): Int = { Thread.sleep(15); 1 }
-    def joined(name: String)(make: (() => Int, () => Int) => Any) =
+    val unreleased = new java.util.concurrent.Phaser(1)
+    def joined(name: String)(make: (() => Int, () => Int) => Any) = {
+      unreleased.bulkRegister(10)
       flow(name, held = "paid", violated = "unpaid") { (k, _) =>
         val target = dock()
-        make(() => { target ! Ack(k); 1 }, () => { target ! Release(k); 1 })
+        make(() => { target ! Ack(k); 1 }, () => { target ! Release(k); unreleased.arrive(); 1 })
       }
+    }
     def single(work: () => Int) = Single.fromCallable[Int](() => work()).subscribeOn(Schedulers.io)
     def oldSingle(work: () => Int) = rx.Single.fromCallable[Int](() => work()).subscribeOn(rx.schedulers.Schedulers.io)
     def task(work: () => Int) = Task.evalAsync(work())
@@ -51,5 +54,7 @@ object Main extends Case {
         (_, _) => { while (!result.isCompleted) nap(); result.getCompleted; release(); kotlin.Unit.INSTANCE }
       BuildersKt.launch(GlobalScope.INSTANCE, Dispatchers.getDefault, CoroutineStart.DEFAULT, body)
     }
+    // On busy cores ZIO takes longer to start than the program would stay.
+    unreleased.awaitAdvanceInterruptibly(unreleased.arrive(), 60, java.util.concurrent.TimeUnit.SECONDS)
   }
 }
