@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -219,6 +220,13 @@ public final class ApiClient {
         .toList();
   }
 
+  /** As {@link #gaps(Consumer)}, but once it has read many keys or suspects, it reads no more. */
+  public GapSurvey surveyGaps(Consumer<List<Gap>> whileStalled) {
+    var survey = new GapSurvey();
+    readFeed("gaps", () -> survey.hasEnoughDetail() ? "&brief=true" : "", 0, survey::add, whileStalled);
+    return survey;
+  }
+
   public LeftTriggers leftTriggers() {
     // Release 0.7.0 does not count them.
     return Objects.requireNonNullElse(
@@ -282,12 +290,18 @@ public final class ApiClient {
 
   private long readFeed(
       String feed, long after, Consumer<Change> consumer, Consumer<List<Gap>> whileStalled) {
+    return readFeed(feed, () -> "", after, consumer, whileStalled);
+  }
+
+  /** {@code further} gives each page's further parameters. */
+  private long readFeed(
+      String feed, Supplier<String> further, long after, Consumer<Change> consumer, Consumer<List<Gap>> whileStalled) {
     String path = "/api/v1/" + feed + "?limit=" + Requests.PAGE_MOST + "&after=";
-    Page page = readPage(path + after, whileStalled);
+    Page page = readPage(path + after + further.get(), whileStalled);
     String lineage = page.lineage();
     while (page.more()) {
       page.changes().forEach(consumer);
-      page = readPage(path + page.next(), whileStalled);
+      page = readPage(path + page.next() + further.get(), whileStalled);
       if (!Objects.equals(lineage, page.lineage())) {
         throw Refusal.unavailable("the cluster was restored or made again meanwhile; ask again");
       }

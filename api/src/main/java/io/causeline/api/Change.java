@@ -5,11 +5,12 @@ import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import org.jspecify.annotations.Nullable;
 
-/** Something that is new or has changed. Exactly one of the five is present. */
+/** Something that is new or has changed. Exactly one of the six is present. */
 public record Change(
     long position,
     @Nullable Report report,
     @Nullable Gap gap,
+    StoredFindings.@Nullable BriefGap brief,
     @Nullable Report suspect,
     StoredFindings.@Nullable Cleared cleared,
     StoredFindings.@Nullable Confirmed confirmed) {
@@ -18,6 +19,7 @@ public record Change(
         position,
         value instanceof Report report ? report : null,
         value instanceof Gap gap ? gap : null,
+        value instanceof StoredFindings.BriefGap brief ? brief : null,
         value instanceof StoredFindings.Suspect suspect ? suspect.report() : null,
         value instanceof StoredFindings.Cleared cleared ? cleared : null,
         value instanceof StoredFindings.Confirmed confirmed ? confirmed : null);

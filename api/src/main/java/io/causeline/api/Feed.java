@@ -114,6 +114,10 @@ public final class Feed {
     return page(read(proven::gapsAfter, limit));
   }
 
+  public Page briefGaps(int limit) {
+    return page(read(proven::briefGapsAfter, limit));
+  }
+
   public List<StoredFindings.Change<StoredFindings.Written>> written(int limit) {
     return read((after, most) -> proven.jsonAfter(after, most, kinds), limit);
   }

@@ -52,6 +52,12 @@ public interface StoredFindings {
   /** The same for gaps, which change when they widen, close, or gain or lose a suspect. */
   List<Change<Gap>> gapsAfter(long sequence, int limit);
 
+  /** A gap with no suspects, and with an empty list in place of any keys. */
+  record BriefGap(Gap gap, int suspects) {}
+
+  /** As {@link #gapsAfter}, but it reads no keys and no suspects, which can run to millions. */
+  List<Change<BriefGap>> briefGapsAfter(long sequence, int limit);
+
   /**
    * Both, merged by sequence with none skipped. Each value is a {@link Report} or a {@link Gap}.
    */

@@ -96,9 +96,10 @@ final class Following {
   }
 
   /** The next page of the list of gaps. It does not wait for a change. */
-  Page gaps(int limit) throws InterruptedException {
+  Page gaps(int limit, boolean brief) throws InterruptedException {
     try {
-      return open(archive(), () -> requireNoneUnstored(backend)).gaps(limit);
+      Feed open = open(archive(), () -> requireNoneUnstored(backend));
+      return brief ? open.briefGaps(limit) : open.gaps(limit);
     } catch (UnavailableException stalled) {
       return overduePage(position(), stalled);
     }

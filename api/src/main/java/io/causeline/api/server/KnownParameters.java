@@ -37,7 +37,7 @@ final class KnownParameters {
               "chains");
       case "changes", "changes/reports", "stream" ->
           List.of("after", "lineage", "kinds", "limit", "waitMs", "chains");
-      case "gaps" -> List.of("after", "lineage", "limit", "key", "keys", "chains");
+      case "gaps" -> List.of("after", "lineage", "limit", "key", "keys", "chains", "brief");
       case "gaps/{id}", "suspects/{id}" -> List.of("chains");
       case "reports/{id}" -> List.of("format", "outline", "full");
       case "suspects/{id}/chain" -> List.of("outline");

@@ -221,9 +221,13 @@ final class ReadRoutes {
 
   private void gaps(Context http) throws InterruptedException {
     int limit = Query.limit(http, PAGE_USUAL, Requests.PAGE_MOST);
-    Page all = new Following(backend, turns, http, after(http)).gaps(limit);
-    Page page = listing(Query.text(http, "key"), all);
-    answer(http, Query.flag(http, "keys", true) ? page : withoutKeys(page));
+    boolean brief = Query.flag(http, "brief", false);
+    String key = Query.text(http, "key");
+    if (brief && key != null) {
+      throw Refusal.badInput("brief gaps have no keys, so give either brief or key");
+    }
+    Page page = listing(key, new Following(backend, turns, http, after(http)).gaps(limit, brief));
+    answer(http, brief || Query.flag(http, "keys", true) ? page : withoutKeys(page));
   }
 
   /** Only the gaps that list a key with this value, if one is given. */

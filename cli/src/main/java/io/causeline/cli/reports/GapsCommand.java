@@ -1,6 +1,7 @@
 package io.causeline.cli.reports;
 
 import io.causeline.api.ApiClient;
+import io.causeline.api.GapSurvey;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
@@ -39,8 +40,10 @@ public final class GapsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ApiClient client = cluster.client();
+    boolean wantsAll = json || id != null;
+    GapSurvey survey = wantsAll ? new GapSurvey() : client.surveyGaps(this::printWhileStalled);
     List<Incident> incidents =
-        Incident.of(client.gaps(this::printWhileStalled)).stream()
+        Incident.of(wantsAll ? client.gaps(this::printWhileStalled) : survey.gaps()).stream()
             .filter(it -> id == null ? !onlyOpen || it.isOpen() : it.id().equals(id))
             .toList();
     if (id != null && (json || incidents.isEmpty())) {
@@ -48,7 +51,7 @@ public final class GapsCommand implements Callable<Integer> {
     }
     LeftTriggers left = json || incidents.isEmpty() ? LeftTriggers.UNKNOWN : client.leftTriggers();
     for (Incident incident : incidents) {
-      print(incident, left, client);
+      print(incident, left, survey, client);
     }
     if (incidents.isEmpty() && !json) {
       Out.line(onlyOpen ? "No open gaps" : "No gaps");
@@ -69,7 +72,7 @@ public final class GapsCommand implements Callable<Integer> {
     }
   }
 
-  private void print(Incident incident, LeftTriggers left, ApiClient client) {
+  private void print(Incident incident, LeftTriggers left, GapSurvey survey, ApiClient client) {
     if (json) {
       incident.parts().stream()
           .filter(part -> !onlyOpen || part.to() == null)
@@ -77,7 +80,7 @@ public final class GapsCommand implements Callable<Integer> {
           .forEach(Out::json);
       return;
     }
-    Out.paragraph(ReportText.of(incident, left));
+    Out.paragraph(ReportText.of(incident, left, survey));
     if (id != null) {
       incident.parts().stream()
           .flatMap(part -> client.withChains(part).suspects().stream())

@@ -1,5 +1,6 @@
 package io.causeline.cli.reports;
 
+import io.causeline.api.GapSurvey;
 import io.causeline.api.export.ChainLayout;
 import io.causeline.cli.terminal.Table;
 import io.causeline.cli.terminal.Text;
@@ -129,11 +130,11 @@ public final class ReportText {
   }
 
   public static String of(Incident incident) {
-    return of(incident, LeftTriggers.UNKNOWN);
+    return of(incident, LeftTriggers.UNKNOWN, new GapSurvey());
   }
 
   /** The fault once, and then for each rule what else it left unchecked. */
-  static String of(Incident incident, LeftTriggers left) {
+  static String of(Incident incident, LeftTriggers left, GapSurvey survey) {
     Gap head = incident.head();
     List<Gap> others =
         incident.parts().stream().skip(1).filter(part -> !part.isWithdrawn()).toList();
@@ -152,11 +153,14 @@ public final class ReportText {
           int named = keys.getOrDefault(rule, Set.of()).size();
           boolean unnamed =
               others.stream().anyMatch(part -> part.keys() == null && part.rules().contains(rule));
-          String of = named == 0 ? "" : "of " + Text.count(named, "key");
-          String more = !unnamed ? "" : named == 0 ? "not listed by key" : ", and unlisted ones";
+          boolean unread =
+              others.stream().anyMatch(part -> survey.lacksKeysOf(part) && part.rules().contains(rule));
+          String of =
+              named == 0 ? unread ? "of listed keys" : "" : (unread ? "of at least " : "of ") + Text.count(named, "key");
+          String more = !unnamed ? "" : of.isEmpty() ? "not listed by key" : ", and unlisted ones";
           table.row(rule, all.from(), all.to() == null ? "" : all.to(), of + more);
         });
-    ReportText page = heading(head.withSuspects(incident.suspects()));
+    ReportText page = heading(head, incident.parts(), survey);
     left.in(incident).stream()
         .filter(count -> count > 0)
         .mapToObj(
@@ -173,10 +177,11 @@ public final class ReportText {
   }
 
   public static String of(Gap gap) {
-    return heading(gap).text.toString();
+    return heading(gap, List.of(gap), new GapSurvey()).text.toString();
   }
 
-  private static ReportText heading(Gap gap) {
+  /** It has the suspects of all these parts, which may be of other rules. */
+  private static ReportText heading(Gap gap, List<Gap> parts, GapSurvey survey) {
     ReportText page = new ReportText((gap.to() == null ? "OPEN GAP " : "GAP ") + gap.reason());
     page.fact("id", gap.id());
     page.fact("from", dated(gap.from(), gap.wallClocksAheadMs()));
@@ -188,19 +193,26 @@ public final class ReportText {
         "keys",
         gap.keys() == null
             ? null
-            : listed(gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
+            : survey.lacksKeysOf(gap) ? "shown by 'causeline gaps %s'".formatted(gap.id()) : listed(gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
     page.fact("key ranges", listed(gap.keyRanges()));
     page.fact("since", gap.isWithdrawn() ? "no report was late" : checkedLate(gap));
-    page.fact("suspects", gap.suspects().isEmpty() ? null : suspectsByRule(gap));
+    page.fact("suspects", suspectsByRule(gap, parts, survey));
     return page;
   }
 
-  /** An incident's heading has the suspects of all its parts, which may be of other rules. */
-  private static String suspectsByRule(Gap gap) {
+  private static @Nullable String suspectsByRule(Gap gap, List<Gap> parts, GapSurvey survey) {
     Map<String, Integer> counts = new TreeMap<>();
-    gap.suspects().forEach(suspect -> counts.merge(suspect.rule(), 1, Integer::sum));
+    for (Gap part : parts) {
+      part.suspects().forEach(suspect -> counts.merge(suspect.rule(), 1, Integer::sum));
+      if (survey.unreadSuspectsOf(part) > 0) {
+        counts.merge(String.join(" or ", part.rules()), survey.unreadSuspectsOf(part), Integer::sum);
+      }
+    }
+    if (counts.isEmpty()) {
+      return null;
+    }
     return counts.keySet().equals(Set.copyOf(gap.rules())) && counts.size() == 1
-        ? String.valueOf(gap.suspects().size())
+        ? String.valueOf(counts.get(gap.rules().get(0)))
         : counts.entrySet().stream()
             .map(it -> it.getValue() + " of " + it.getKey())
             .collect(Collectors.joining(", "));

@@ -53,13 +53,17 @@ public final class SuspectReader {
     return Objects.requireNonNull(reading.get(Layout.suspect(id), PackedReport.class)).group();
   }
 
-  /** Earliest first. The suspect {@code wanted} has its chain even if there is no room for it. */
-  public List<Report> of(String gap, @Nullable String wanted) {
+  public List<String> idsOf(String gap) {
     List<String> ids = new ArrayList<>();
     reading.ascend(Layout.suspectsOf(gap), "", (id, unused) -> ids.add(id));
+    return ids;
+  }
+
+  /** Earliest first. The suspect {@code wanted} has its chain even if there is no room for it. */
+  public List<Report> of(String gap, @Nullable String wanted) {
     List<Report> suspects = new ArrayList<>();
     long room = CHAIN_BYTES_PER_GAP;
-    for (String id : ids) {
+    for (String id : idsOf(gap)) {
       byte[] json = json(gap, id);
       room -= json.length;
       suspects.add(room >= 0 || id.equals(wanted) ? Codec.read(json, Report.class) : bare(json));

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a voter's reports and gaps from a monitor that stores none. Both ends are here. */
@@ -33,6 +34,7 @@ public final class RemoteArchive implements StoredFindings {
     SUSPECT,
     REPORTS_AFTER,
     GAPS_AFTER,
+    BRIEF_GAPS_AFTER,
     JSON_AFTER,
     SEARCH,
     SUSPECTS,
@@ -62,6 +64,7 @@ public final class RemoteArchive implements StoredFindings {
       long sequence,
       @Nullable Report report,
       @Nullable Gap gap,
+      @Nullable BriefGap brief,
       @Nullable Written written,
       @Nullable String id,
       @Nullable AuditEntry entry) {
@@ -71,13 +74,14 @@ public final class RemoteArchive implements StoredFindings {
           change.sequence(),
           value instanceof Report report ? report : null,
           value instanceof Gap gap ? gap : null,
+          value instanceof BriefGap brief ? brief : null,
           value instanceof Written written ? written : null,
           value instanceof String id ? id : null,
           value instanceof AuditEntry entry ? entry : null);
     }
 
     Record value() {
-      return report != null ? report : gap != null ? gap : Objects.requireNonNull(written);
+      return Stream.<Record>of(report, gap, brief, written).filter(Objects::nonNull).findAny().orElseThrow();
     }
   }
 
@@ -153,6 +157,11 @@ public final class RemoteArchive implements StoredFindings {
   @Override
   public List<Change<Gap>> gapsAfter(long sequence, int limit) {
     return changes(ask(Kind.GAPS_AFTER, null, sequence, limit, null), Gap.class);
+  }
+
+  @Override
+  public List<Change<BriefGap>> briefGapsAfter(long sequence, int limit) {
+    return changes(ask(Kind.BRIEF_GAPS_AFTER, null, sequence, limit, null), BriefGap.class);
   }
 
   @Override
@@ -249,6 +258,7 @@ public final class RemoteArchive implements StoredFindings {
       case SUSPECT -> listing(archive.suspect(id).map(it -> new Change<>(0, it)).stream().toList());
       case REPORTS_AFTER -> listing(archive.reportsAfter(asked.sequence(), asked.limit()));
       case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
+      case BRIEF_GAPS_AFTER -> listing(archive.briefGapsAfter(asked.sequence(), asked.limit()));
       case JSON_AFTER -> listing(archive.jsonAfter(asked.sequence(), asked.limit(), asked.kinds()));
       case SEARCH -> {
         JsonPage page =

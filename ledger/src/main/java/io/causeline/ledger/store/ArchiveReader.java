@@ -89,6 +89,16 @@ final class ArchiveReader implements StoredFindings {
   }
 
   @Override
+  public List<Change<BriefGap>> briefGapsAfter(long sequence, int limit) {
+    return load(after(Layout.GAP_CHANGES, sequence, limit, this::briefGap));
+  }
+
+  private Optional<BriefGap> briefGap(String id) {
+    return Optional.ofNullable(reading.get(Layout.gap(id), StoredGap.class))
+        .map(stored -> new BriefGap(stored.trusted(), suspects.idsOf(id).size()));
+  }
+
+  @Override
   public List<Change<Written>> jsonAfter(long sequence, int limit, Set<Written.Kind> kinds) {
     List<Change<Supplier<Written>>> all = new ArrayList<>();
     if (kinds.contains(Written.Kind.REPORT)) {

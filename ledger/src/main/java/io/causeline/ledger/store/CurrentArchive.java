@@ -71,6 +71,11 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   @Override
+  public List<Change<BriefGap>> briefGapsAfter(long sequence, int limit) {
+    return query(archive -> archive.briefGapsAfter(sequence, limit));
+  }
+
+  @Override
   public List<Change<Written>> jsonAfter(long sequence, int limit, Set<Written.Kind> kinds) {
     return query(archive -> archive.jsonAfter(sequence, limit, kinds));
   }
