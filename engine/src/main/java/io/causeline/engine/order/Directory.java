@@ -41,11 +41,20 @@ public final class Directory {
 
   public final RecentWrites writes = new RecentWrites();
 
-  final OldRecords oldRecords = new OldRecords();
+  final OldRecords oldRecords;
 
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
   private final RecordRuns runs = new RecordRuns();
   private long droppedBefore;
+
+  /** It keeps no old records. */
+  public Directory() {
+    this(0);
+  }
+
+  public Directory(long oldRecordBytes) {
+    oldRecords = new OldRecords(oldRecordBytes);
+  }
 
   public void add(Extent extent, String monitor) {
     Entry known = entries.get(extent.slice());
