@@ -216,9 +216,13 @@ public final class ClauseAllowances {
     return spareChains.get() > 0;
   }
 
-  /** As {@link Effort#review}, for each of these clauses. */
+  /**
+   * As {@link Effort#review}, for each of these clauses.
+   *
+   * @param nothingQueues slices and answers come promptly, so a clause delays only its own keys
+   */
   public void reviewEfforts(
-      List<Check> checks, long now, long judged, long covered, boolean isSurge) {
+      List<Check> checks, long now, long judged, long covered, boolean isSurge, boolean nothingQueues) {
     int costly = 0;
     boolean severalRules = false;
     for (Check check : checks) {
@@ -231,7 +235,8 @@ public final class ClauseAllowances {
     for (Check check : checks) {
       OfClause clause = of(check);
       if (severalRules) {
-        clause.effort.review(now, judged, covered, costly, busyCores, isSurge);
+        boolean isBlameless = nothingQueues && !clause.effort.hasWaitedLong();
+        clause.effort.review(now, judged, isBlameless ? now : covered, costly, busyCores, isSurge);
         // A late pass pauses when time is short, so only the limit for one turn applies to it.
         clause.lateEffort.review(now, now, now, costly, 1, false);
       } else {

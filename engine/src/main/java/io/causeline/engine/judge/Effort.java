@@ -63,6 +63,9 @@ final class Effort {
   /** For so long after a clause has given way, it must do so again unless there is ample time. */
   private static final long SUSPECTED_MICROS = 3 * Timing.PROMISE;
 
+  /** A clause whose searches last this long is the reason if its monitor is late. */
+  private static final long LONG_WAIT_MICROS = 2 * Timing.GIVING_WAY;
+
   private final LongSupplier stopwatch;
   private final SearchCosts costs;
   private long work;
@@ -84,6 +87,7 @@ final class Effort {
 
   private boolean losesGround;
   private long suspectedUntil;
+  private long waitedLongAt;
   private boolean isShortOfTime;
 
   Effort(LongSupplier stopwatch, SearchCosts costs) {
@@ -137,7 +141,16 @@ final class Effort {
    * Whether it must give up a search that holds a key back at this time, however little it asks.
    */
   boolean mustNotWait(long heldAt) {
-    return isShortOfTime && isSuspected() && reviewedAt - heldAt > 2 * Timing.GIVING_WAY;
+    return isShortOfTime && isSuspected() && reviewedAt - heldAt > LONG_WAIT_MICROS;
+  }
+
+  /** Notes that a search, which holds a key back at this time, needs yet another round. */
+  void waitsOn(long heldAt) {
+    waitedLongAt = reviewedAt - heldAt > LONG_WAIT_MICROS ? reviewedAt : waitedLongAt;
+  }
+
+  boolean hasWaitedLong() {
+    return reviewedAt - waitedLongAt < REMEMBERED_MICROS;
   }
 
   /** Whether its triggers must not even be looked at. */

@@ -122,6 +122,9 @@ final class TriggerLifecycle {
       return refused && due == DONE ? postponements.postpone(check, use) : due;
     } catch (NotYet question) {
       boolean waitsOn = key.hasWaited && !key.scope.isLate;
+      if (waitsOn) {
+        effort.waitsOn(frontier);
+      }
       if (floods && !limits.of(check).reports().at(frontier).admitSearch(frontier)) {
         return giveWay(check, use, Doubt.FLOOD);
       } else if (mayGiveWay
@@ -614,6 +617,9 @@ final class TriggerLifecycle {
     if (admitted && row.notes.get(code) == Notes.ABSENT) {
       limits.of(trial.check).effortIn(key.scope).addChain();
       row.notes.put(trial.record, code, 0);
+    }
+    if (admitted) {
+      key.graph().isForChain = true;
     }
     return admitted;
   }

@@ -3,7 +3,9 @@ package io.causeline.engine.owner;
 import io.causeline.engine.host.ChainSize;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.ClauseAllowances;
+import io.causeline.engine.order.Graph;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The rule for a flood of violations. A monitor begins no more chains than it can soon store, and
@@ -19,6 +21,9 @@ final class Flood {
 
   /** A slice is taken whole, however many violations it holds. */
   private static final int CHAINS_BEYOND_ROOM = 1_000;
+
+  /** A flood's verdicts take fewer rounds, so a longer search is most likely of another rule. */
+  private static final int FEW_ROUNDS = 4;
 
   private final ClauseAllowances limits;
   private final FetchedRoom fetched;
@@ -42,28 +47,41 @@ final class Flood {
     room = reports;
   }
 
-  /** Call it before each turn, with how far this monitor has come, and all have in the ledger. */
-  void review(List<Partition> all, long now, long done, long stored) {
+  /**
+   * Call it before each turn.
+   *
+   * @param done how far this monitor has come
+   * @param doneButForWaits the same, without the searches that fewer chains would not speed up
+   * @param stored how far all monitors are in the ledger
+   */
+  void review(List<Partition> all, long now, long done, long doneButForWaits, long stored) {
     long judged = now;
-    long waiting = 0;
     for (Partition partition : all) {
-      waiting += partition.pass.waitingKeys();
-      waiting += partition.latePass == null ? 0 : partition.latePass.waitingKeys();
       judged = Math.min(judged, partition.pass.judgedThrough());
     }
     // The leader's gap goes by the ledger, where any monitor's progress waits behind the reports.
-    long lag = Math.max(now - done, now - stored - STORING_MICROS);
+    long lag = Math.max(now - doneButForWaits, now - stored - STORING_MICROS);
     boolean wellInTime = lag <= Timing.WELL_IN_TIME;
     flooding = limits.isAnyFlooding(judged);
     floodedUntil = flooding || room <= 0 ? now + REMEMBERED_MICROS : floodedUntil;
     boolean flooded = now < floodedUntil;
     // At other times few of the keys that wait will have a report.
-    free = flooded ? room - waiting : room;
+    free = flooded ? room - waiting(all, graph -> graph.isForChain || graph.rounds() < FEW_ROUNDS) : room;
     wary = flooded && (wary || lag > Timing.GIVING_WAY);
     hasTime = wary ? wellInTime && free > 0 : lag <= Timing.GIVING_WAY;
     limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
-    limits.allowRetries(wellInTime ? free : 0);
+    limits.allowRetries(wellInTime && now - done <= Timing.WELL_IN_TIME ? free : 0);
     holdsBack = flooding && hasTime && free < 0;
+  }
+
+  private static long waiting(List<Partition> all, Predicate<Graph> counts) {
+    long keys = 0;
+    for (Pass pass : Partition.allPasses(all)) {
+      for (Waiting key : pass.waiting()) {
+        keys += counts.test(key.graph) ? 1 : 0;
+      }
+    }
+    return keys;
   }
 
   /** Call it before each turn, also where time is simulated. */

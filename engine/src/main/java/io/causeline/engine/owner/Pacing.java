@@ -28,6 +28,9 @@ final class Pacing {
   /** While slices are taken in time, no clause gives way before searches lag this far. */
   private static final long SEARCHES_LAG_MAX = Timing.PROMISE * 35 / 100;
 
+  /** While answers take less than this, nothing queues, so doing less would speed no search up. */
+  private static final long QUICK_ANSWER_MICROS = Timing.RETRY / 4;
+
   private static final int FEW_LONG_SEARCHES = 4;
 
   private static final int SLOW_ANSWERS_MAX = 100;
@@ -97,7 +100,9 @@ final class Pacing {
                     .mapToInt(each -> each.pass.keysWaitingBefore(now - Timing.WELL_IN_TIME))
                     .sum()
                 <= FEW_LONG_SEARCHES;
-    stored.tell(all, searchesAreFew, situation);
+    boolean roundsAreQuick =
+        questions.usualAnswerMicros() < QUICK_ANSWER_MICROS && !answersPileUp();
+    stored.tell(all, searchesAreFew || roundsAreQuick, situation);
 
     long done = now;
     long covered = now;
@@ -117,21 +122,20 @@ final class Pacing {
     backlog = Math.max(0, present - covered);
     workedThrough = Math.min(done, allStored);
 
-    flood.review(all, now, done, inLedger == 0 ? now : allStored);
+    flood.review(all, now, done, roundsAreQuick ? taken : done, inLedger == 0 ? now : allStored);
     boolean judgingIsSlow =
         measureBusyShare() > BUSY_SHARE || (lag > SPARE_TIME_LAG && searchesAreSlow(all));
     checkedLateAt = all.stream().anyMatch(this::isCheckingLate) ? now : checkedLateAt;
     // On a cold monitor each round of a search is slow, which delays verdicts but piles nothing up.
-    boolean keepsPace =
-        present - taken < Timing.WELL_IN_TIME
-            && lag < SEARCHES_LAG_MAX
-            && now - gaveWayAt > Timing.PROMISE;
+    boolean takesInTime = present - taken < Timing.WELL_IN_TIME;
+    boolean keepsPace = takesInTime && lag < SEARCHES_LAG_MAX && now - gaveWayAt > Timing.PROMISE;
     boolean isSurge =
         surges.explainsLateness(hasBacklog, done, now) && now - gaveWayAt >= Timing.PROMISE;
     // No clause is to blame for waiting until slices are linked, or for a delay by late checking.
     boolean blamesClauses =
         judgingIsSlow && !keepsPace && now - checkedLateAt > Timing.AGENT_RESENDS;
-    limits.reviewEfforts(plan.checks(), now, done, blamesClauses ? covered : now, isSurge);
+    limits.reviewEfforts(
+        plan.checks(), now, done, blamesClauses ? covered : now, isSurge, takesInTime && roundsAreQuick);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;
     reviewSpareTime(all, now, present - allStored);
