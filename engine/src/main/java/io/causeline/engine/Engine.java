@@ -84,6 +84,7 @@ public final class Engine {
   private ForgottenNodes forgotten = ForgottenNodes.NONE;
   private Map<String, Set<String>> unknownNames = Map.of();
   private long time;
+  private long flaggedThrough;
   private final long[] vouchedThrough = new long[Keys.PARTITIONS];
 
   /** By partition, how far its last checkpoint goes; 0 if it has none. A replay begins there. */
@@ -299,6 +300,11 @@ public final class Engine {
     checkedThrough.set(partition, through);
   }
 
+  /** As {@link Situation#flaggedThrough}. */
+  void flagged(long through) {
+    flaggedThrough = through;
+  }
+
   /** The earliest {@link KeyOwner#workedThrough} of any monitor. */
   public long workedThrough() {
     return monitors.stream().mapToLong(monitor -> monitor.keys.workedThrough()).min().orElse(0);
@@ -507,7 +513,7 @@ public final class Engine {
         outages,
         rules,
         checkedThrough,
-        0,
+        flaggedThrough,
         openSince,
         reviews,
         counts,

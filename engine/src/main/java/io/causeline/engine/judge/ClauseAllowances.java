@@ -37,6 +37,12 @@ public final class ClauseAllowances {
   /** An allowance can bear the violations of so long a time at once. */
   private static final long APART_MICROS = 3 * Timing.RETRY;
 
+  /** A clause's suspects get this part of the rate of its reports, in time that is to spare. */
+  private static final int SUSPECTS_PART = 5;
+
+  /** A loss gives most of its suspects at once, so this many seconds' worth may be made at once. */
+  private static final int SUSPECTS_SECONDS = 30;
+
   private final int chainEventsPerSecond;
   final BiPredicate<String, String> reportGetsChain;
   final BiPredicate<String, String> suspectGetsChain;
@@ -86,13 +92,13 @@ public final class ClauseAllowances {
    * One clause's allowances.
    *
    * @param reports a rule that is broken all the time must not crowd out the others
-   * @param suspects these get no spare time, since a loss makes suspects of many correct flows
+   * @param suspects these get less, since a loss makes suspects of many correct flows
    * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
    * @param absences proofs that a loss cannot have held an event
    */
   record OfClause(
-      Chains reports,
-      Chains suspects,
+      Reports reports,
+      Suspects suspects,
       Budget alikeKeys,
       Budget absences,
       Effort effort,
@@ -105,44 +111,76 @@ public final class ClauseAllowances {
     }
   }
 
-  /** An allowance for chains. That for reports is far larger while there is time to spare. */
-  final class Chains {
+  /** An allowance for chains, which is far larger while there is time to spare. */
+  interface Chains {
+    /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
+    boolean admit(JudgedPartition scope, long now);
+
+    /** Charges what a chain has beyond the least. */
+    void made(JudgedPartition scope, int events, long now);
+  }
+
+  private long charge(int events) {
+    return Math.round(events * shares);
+  }
+
+  /** Beyond the assured ones, they take their turn with the triggers that were put off. */
+  final class Suspects implements Chains {
+    private final Budget assured = assuredBudget();
+    private final Budget spare =
+        new Budget(Math.max(1, chainEventsPerSecond / SUSPECTS_PART), SUSPECTS_SECONDS);
+
+    @Override
+    public boolean admit(JudgedPartition scope, long now) {
+      boolean admitted =
+          !assured.isSpent(now)
+              || (!spare.isSpent(now) && (scope.isLate || retries.decrementAndGet() >= 0));
+      spend(admitted ? EVENTS_CHARGED_MIN : 0, now);
+      return admitted;
+    }
+
+    @Override
+    public void made(JudgedPartition scope, int events, long now) {
+      spend(Math.max(0, events - EVENTS_CHARGED_MIN), now);
+    }
+
+    private void spend(int events, long now) {
+      assured.overspend(charge(events), now);
+      spare.spend(charge(events), now);
+    }
+  }
+
+  /** A late pass goes on only while there is time to spare, so its reports need no limit. */
+  final class Reports implements Chains {
     private final Budget assured = assuredBudget();
     private final Budget spare = new Budget(chainEventsPerSecond, 3);
-    private final boolean usesSpareTime;
 
     /** As {@link #assured}, but it counts no search, since that may end in no violation. */
     private final Budget found = assuredBudget();
 
     private long floodsUntil;
     private long latest;
-    private @Nullable Chains ofEarlierTime;
-
-    Chains(boolean usesSpareTime) {
-      this.usesSpareTime = usesSpareTime;
-    }
+    private @Nullable Reports ofEarlierTime;
 
     /**
      * The allowance for a time of the run. Partitions that are far behind the others have their
      * own, or all the violations of their backlog would count as those of one moment.
      */
-    Chains at(long time) {
+    Reports at(long time) {
       latest = Math.max(latest, time);
       if (time >= latest - APART_MICROS) {
         return this;
       }
-      Chains earlier = ofEarlierTime == null ? new Chains(usesSpareTime) : ofEarlierTime;
+      Reports earlier = ofEarlierTime == null ? new Reports() : ofEarlierTime;
       ofEarlierTime = earlier;
       return earlier;
     }
 
-    /** A late pass goes on only while there is time to spare, so its reports need no limit. */
-    boolean limits(JudgedPartition scope) {
-      return !(usesSpareTime && scope.isLate);
-    }
-
-    /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
-    boolean admit(long now) {
+    @Override
+    public boolean admit(JudgedPartition scope, long now) {
+      if (scope.isLate) {
+        return true;
+      }
       found.overspend(charge(EVENTS_CHARGED_MIN), now);
       noteFlood(now);
       return admitSearch(now);
@@ -156,7 +194,7 @@ public final class ClauseAllowances {
 
     /** In a flood, a search is charged as the chain to which it most likely leads. */
     boolean admitSearch(long now) {
-      boolean admitted = !(usesSpareTime && hasTimeToSpare() ? spare : assured).isSpent(now);
+      boolean admitted = !(hasTimeToSpare() ? spare : assured).isSpent(now);
       spareChains.addAndGet(admitted ? -1 : 0);
       long charge = charge(admitted ? EVENTS_CHARGED_MIN : REFUSAL_CHARGE);
       assured.overspend(charge, now);
@@ -164,21 +202,20 @@ public final class ClauseAllowances {
       return admitted;
     }
 
-    /** Charges what a chain has beyond the least. */
-    void made(int events, long now) {
+    @Override
+    public void made(JudgedPartition scope, int events, long now) {
+      if (scope.isLate) {
+        return;
+      }
       long charge = charge(Math.max(0, events - EVENTS_CHARGED_MIN));
       spare.spend(charge, now);
       found.overspend(charge, now);
       noteFlood(now);
-      if (usesSpareTime && hasTimeToSpare()) {
+      if (hasTimeToSpare()) {
         assured.overspend(charge, now);
       } else {
         assured.spend(charge, now);
       }
-    }
-
-    private long charge(int events) {
-      return Math.round(events * shares);
     }
   }
 
@@ -290,7 +327,7 @@ public final class ClauseAllowances {
     if (hasTimeToSpare() || scope.isLate) {
       return false;
     }
-    Chains reports = of(check).reports.at(now);
+    Reports reports = of(check).reports.at(now);
     return now < reports.floodsUntil && reports.assured.isSpent(now);
   }
 
@@ -305,8 +342,8 @@ public final class ClauseAllowances {
   private OfClause ofNewClause() {
     var costs = new SearchCosts();
     return new OfClause(
-        new Chains(true),
-        new Chains(false),
+        new Reports(),
+        new Suspects(),
         new Budget(25, 4),
         new Budget(500, 10),
         new Effort(stopwatch, costs),

@@ -67,7 +67,7 @@ final class TriggerLifecycle {
   /** When the run settled what is being said of the trigger. Its count goes under this time. */
   private long settledAt;
 
-  /** Whether the trigger has a violation that got no chain for want of time. */
+  /** Whether the trigger has a violation or a suspect that got no chain for want of time. */
   private boolean refused;
 
   TriggerLifecycle(Key key, ClauseAllowances limits) {
@@ -118,8 +118,7 @@ final class TriggerLifecycle {
     long begunAt = effort.begin();
     key.budget.begin(limits.elementWork.left());
     try {
-      long due = judgeTrials(check, use, woken);
-      return refused && due == DONE ? postponements.postpone(check, use) : due;
+      return judgeTrials(check, use, woken);
     } catch (NotYet question) {
       boolean waitsOn = key.hasWaited && !key.scope.isLate;
       if (waitsOn) {
@@ -237,6 +236,7 @@ final class TriggerLifecycle {
     if (trials.work + counter.work > workBefore + 8) {
       key.scope.spendWork(check, trials.work + counter.work - workBefore, frontier);
     }
+    due = refused && due == DONE ? postponements.postpone(check, use) : due;
     if (due == DONE) {
       conclude(check, use);
     }
@@ -611,9 +611,7 @@ final class TriggerLifecycle {
     }
     long code = trial.code(Trial.NoteKind.CHAIN_BEGUN, id);
     boolean admitted =
-        !chains.limits(key.scope)
-            || row.notes.get(code) != Notes.ABSENT
-            || chains.admit(key.moment.frontier());
+        row.notes.get(code) != Notes.ABSENT || chains.admit(key.scope, key.moment.frontier());
     if (admitted && row.notes.get(code) == Notes.ABSENT) {
       limits.of(trial.check).effortIn(key.scope).addChain();
       row.notes.put(trial.record, code, 0);
@@ -628,9 +626,7 @@ final class TriggerLifecycle {
     int events = ChainSize.eventsOf(report);
     key.budget.addChain(events);
     limits.chainRoom.take(check.index, (long) events * ChainSize.EVENT_BYTES);
-    if (chains.limits(key.scope)) {
-      chains.made(events, key.moment.frontier());
-    }
+    chains.made(key.scope, events, key.moment.frontier());
   }
 
   /** A correct flow whose event has not been read looks like a violation until then. */
@@ -639,7 +635,7 @@ final class TriggerLifecycle {
     return culprit != null && key.scope.silenceIsCheckedLate.test(culprit.node());
   }
 
-  /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
+  /** The report that a trigger in doubt would get. Null if it was shown, or must wait its turn. */
   private @Nullable Report suspect(Trial bare, int partner) {
     Trial trial = trials.withValues(bare);
     ClauseAllowances.Chains chains = limits.of(trial.check).suspects();
@@ -659,8 +655,10 @@ final class TriggerLifecycle {
     long code = trial.code(Trial.NoteKind.SUSPECT_SHOWN, Keys.code(id));
     if (row.notes.get(code) != Notes.ABSENT
         || row.notes.get(Keys.code(id)) != Notes.ABSENT
-        || !limits.suspectGetsChain.test(trial.check.rule.name(), id)
-        || !admits(chains, trial, code)) {
+        || !limits.suspectGetsChain.test(trial.check.rule.name(), id)) {
+      return null;
+    } else if (!admits(chains, trial, code)) {
+      refused = true;
       return null;
     }
     long at = settledAt(trial, partner);

@@ -146,7 +146,10 @@ final class Collector {
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
-    Predicate<Unchecked> isOld = trigger -> gaps.isCovered(trigger, covered, situation.openSince());
+    long stored = situation.checkedThrough().get(partition.number);
+    // The overdue gap stands for the triggers of a partition that is behind, but shows no suspect.
+    long shown = situation.flaggedThrough() > stored ? Math.max(partition.covered, stored) : covered;
+    Predicate<Unchecked> isOld = it -> gaps.isCovered(it, it.suspect() == null ? covered : shown, situation.openSince());
     // An earlier pass may have had no doubt, and the match open. It then needs its gap even so.
     output.unchecked.replaceAll(it -> !it.hadGap() && isOld.test(it) ? it.withoutSuspect() : it);
     output.unchecked.removeIf(isOld);

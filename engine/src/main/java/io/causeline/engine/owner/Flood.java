@@ -70,7 +70,8 @@ final class Flood {
     wary = flooded && (wary || lag > Timing.GIVING_WAY);
     hasTime = wary ? wellInTime && free > 0 : lag <= Timing.GIVING_WAY;
     limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
-    limits.allowRetries(wellInTime && now - done <= Timing.WELL_IN_TIME ? free : 0);
+    boolean mayRetry = wellInTime && now - done <= Timing.WELL_IN_TIME;
+    limits.allowRetries(!mayRetry ? 0 : flooded ? free : room - waiting(all, graph -> graph.isForChain));
     holdsBack = flooding && hasTime && free < 0;
   }
 
