@@ -30,6 +30,9 @@ final class Jobs {
   /** The same for a monitor that is in time. */
   private static final long MICROS_ALONE_MAX = Slices.MICROS / 2;
 
+  /** With so many keys to go on with, a long turn would lengthen each round of every search. */
+  private static final int ANSWERED_WORTH_SHARING = 32;
+
   /** After so much of a turn, each late pass goes on with only one of its searches. */
   private static final long MICROS_FOR_LATE_SEARCHES = Slices.MICROS / 2;
 
@@ -90,15 +93,18 @@ final class Jobs {
           busyMicros.add(stopwatch.getAsLong() - begunAt);
         };
     long bytes = 0;
+    int answered = 0;
     for (Job job : jobs) {
       bytes += 2_000L * job.pass.answered.size();
+      answered += job.pass.answered.size();
       if (!job.deliveries.isEmpty()) {
         Delivery first = job.deliveries.get(0);
         bytes += first.bytes() / Long.bitCount(first.partitions);
       }
     }
-    boolean isMuch = bytes >= (isBehind ? BYTES_WORTH_SHARING : BYTES_ALONE_MAX);
-    long aloneUntil = stopwatch.getAsLong() + (isBehind ? MICROS_WORTH_SHARING : MICROS_ALONE_MAX);
+    boolean hurries = isBehind || answered >= ANSWERED_WORTH_SHARING;
+    boolean isMuch = bytes >= (hurries ? BYTES_WORTH_SHARING : BYTES_ALONE_MAX);
+    long aloneUntil = stopwatch.getAsLong() + (hurries ? MICROS_WORTH_SHARING : MICROS_ALONE_MAX);
     int next = 0;
     while (!isMuch && next < jobs.size() && stopwatch.getAsLong() < aloneUntil) {
       task.run(0, next++);
