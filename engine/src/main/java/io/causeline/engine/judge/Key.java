@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.CrossingUse;
@@ -187,6 +188,16 @@ final class Key {
   Doubt explain(Doubt doubt) {
     boolean lacksRecords = doubt == Doubt.ORDER || doubt == Doubt.EVIDENCE;
     return lacksRecords && graph != null && graph.metGivenUpSlice ? Doubt.GIVEN_UP : doubt;
+  }
+
+  /** To a search, an answer that was given up looks like a loss. This tells the two apart. */
+  @Nullable Doubt lossOrDelay(@Nullable Doubt doubt) {
+    return doubt == Doubt.LOSS
+            && graph != null
+            && graph.lacksAnswers()
+            && !coverage.mayLackWrite(row.clock(row.cellAt(0)) - Timing.PROMISE, moment.frontier())
+        ? Doubt.SLOW
+        : doubt;
   }
 
   /** Counts work, as {@link Effort} does. */

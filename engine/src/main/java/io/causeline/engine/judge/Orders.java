@@ -164,7 +164,7 @@ final class Orders {
     long noted = row.notes.get(code);
     if (noted == Notes.ABSENT) {
       Order order = find.get();
-      Doubt why = order.doubt();
+      Doubt why = key.lossOrDelay(order.doubt());
       noted = why != null ? why.ordinal() : order.answer() == Answer.YES ? NOTED_YES : NOTED_NO;
       if (why != Doubt.UNDECIDED) {
         row.notes.put(asker.record, code, noted);

@@ -306,7 +306,7 @@ final class StepWindow {
       long lastSure = steps.isEmpty() ? count.last : steps.get(steps.size() - 1).id;
       count = new Count(count.steps + steps.size(), through, lastSure, null);
     }
-    count = doubt == null ? count : new Count(0, 0, Stamp.NONE, doubt);
+    count = doubt == null ? count : new Count(0, 0, Stamp.NONE, key.lossOrDelay(doubt));
     return doubt == Doubt.UNDECIDED ? count : note(trial, count);
   }
 

@@ -8,6 +8,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** A key whose judging waits for answers. Its moment stays as it was, so its questions do too. */
 final class Waiting {
+  /** Nothing checks a trigger after its late pass, whose slices must often be linked again. */
+  private static final long AWAITED_LATE = 3 * Timing.PROMISE;
+
   final Pass pass;
   final long key;
   final Moment moment;
@@ -66,7 +69,8 @@ final class Waiting {
   /** Whether it goes without an answer for which it has waited so long. */
   boolean givesUp(long waitedMicros) {
     boolean isPatient = pass.isCatchingUp && !pass.isClosed();
-    return isOverdue() || (waitedMicros >= Timing.ANSWER_AWAITED && !isPatient);
+    long awaited = pass.scope.isLate && !pass.isClosed() ? AWAITED_LATE : Timing.ANSWER_AWAITED;
+    return isOverdue() || (waitedMicros >= awaited && !isPatient);
   }
 
   /** Whether it must go without the answers that it still lacks. */
