@@ -8,6 +8,7 @@ import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,25 @@ class SuspectsApiTest {
   void close() {
     server.close();
     monitor.close();
+  }
+
+  @Test
+  void aSurveyReadsOnlyTheFirstOfManyKeysAndCountsEverySuspect() {
+    for (int part = 0; part < 30; part++) {
+      monitor.store(List.of(), Samples.keyedGap("part-" + part, 5_000));
+    }
+    monitor.store(
+        List.of(), Samples.keyedGap("last", 2).withSuspects(Samples.reports(100, 4, "keyed")));
+
+    GapSurvey survey = client.surveyGaps(overdue -> {});
+
+    Map<String, Gap> gaps = survey.gaps().stream().collect(Collectors.toMap(Gap::id, it -> it));
+    assertThat(gaps).hasSize(32);
+    assertThat(gaps.get("part-0").keys()).hasSize(5_000);
+    assertThat(survey.lacksKeysOf(gaps.get("part-0"))).isFalse();
+    assertThat(gaps.get("last").keys()).isEmpty();
+    assertThat(survey.lacksKeysOf(gaps.get("last"))).isTrue();
+    assertThat(survey.unreadSuspectsOf(gaps.get("last"))).isEqualTo(4);
   }
 
   @Test

@@ -146,6 +146,33 @@ class FloodTest {
   }
 
   @Test
+  void aFloodGoesOnBesideLongSearchesWhoseRoundsAreQuick() throws RuleException {
+    config.timeIsReal = true;
+    Scene scene = new Scene(config, PAID + "rule far { never Truck receives Confirm(shipment: s) }");
+    scene.delayMessages(ofMillis(100));
+    for (int second = 0; second < 10; second++) {
+      scene.pass(ofSeconds(1));
+    }
+    // Each hop lies in a slice of its own, and so costs its chain a round of 200 ms.
+    List<Scene.Sent> hops =
+        LongStream.range(0, 20).mapToObj(it -> scene.fromOutside(new Freight.Confirm(it))).toList();
+    for (int hop = 0; hop < 18; hop++) {
+      scene.pass(ofMillis(100));
+      Entity relay = scene.west.start("Relay", hop);
+      hops = hops.stream().map(it -> relay.receives(it).sends(it.message())).toList();
+    }
+    hops.forEach(scene.west.start("Truck", 1)::receives);
+    for (int slice = 0; slice < 60; slice++) {
+      breakIt(scene, 100 * slice + 100, slice < 45 ? 100 : 0);
+      scene.pass(ofMillis(100));
+      scene.showCheckedThrough();
+    }
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).hasSize(4_520).allMatch(Report::complete);
+  }
+
+  @Test
   void aFloodGivesWayWhileTheLedgerIsLateThoughItsMonitorIsNot() throws RuleException {
     config.timeIsReal = true;
     Scene scene = new Scene(config, PAID);

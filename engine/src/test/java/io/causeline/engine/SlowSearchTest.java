@@ -11,6 +11,8 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
@@ -87,6 +89,25 @@ class SlowSearchTest {
 
     assertThat(scene.isUnderGap("confirmed", 7, released)).isTrue();
     assertThat(scene.reports()).noneMatch(Report::complete);
+  }
+
+  @Test
+  void aCountOfStepsThatIsGivenUpIsNotBlamedOnALoss() throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    pass(scene, 1);
+    scene.delayMessages(ofMillis(200));
+    Scene.Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Scene.Entity truck = scene.west.start("Truck", 7).receives(release);
+    for (int step = 0; step < 9; step++) {
+      truck.wakes();
+    }
+    while (scene.engine.questions() == 0) {
+      scene.pass(ofMillis(100));
+    }
+    scene.engine.useNetwork((from, to, delivery) -> {});
+    pass(scene, 8);
+
+    assertThat(scene.gaps()).extracting(Gap::cause).containsOnly(Cause.SLOW_SEARCH);
   }
 
   @Test

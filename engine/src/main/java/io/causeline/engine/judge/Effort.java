@@ -63,8 +63,8 @@ final class Effort {
   /** For so long after a clause has given way, it must do so again unless there is ample time. */
   private static final long SUSPECTED_MICROS = 3 * Timing.PROMISE;
 
-  /** A clause whose searches last this long is the reason if its monitor is late. */
-  private static final long LONG_WAIT_MICROS = 2 * Timing.GIVING_WAY;
+  /** A clause's own searches hold its monitor up once this part of their rounds come so late. */
+  private static final double PART_OF_LATE_ROUNDS = 0.03;
 
   private final LongSupplier stopwatch;
   private final SearchCosts costs;
@@ -87,7 +87,8 @@ final class Effort {
 
   private boolean losesGround;
   private long suspectedUntil;
-  private long waitedLongAt;
+  private double rounds;
+  private double lateRounds;
   private boolean isShortOfTime;
 
   Effort(LongSupplier stopwatch, SearchCosts costs) {
@@ -141,16 +142,17 @@ final class Effort {
    * Whether it must give up a search that holds a key back at this time, however little it asks.
    */
   boolean mustNotWait(long heldAt) {
-    return isShortOfTime && isSuspected() && reviewedAt - heldAt > LONG_WAIT_MICROS;
+    return isShortOfTime && isSuspected() && reviewedAt - heldAt > 2 * Timing.GIVING_WAY;
   }
 
   /** Notes that a search, which holds a key back at this time, needs yet another round. */
   void waitsOn(long heldAt) {
-    waitedLongAt = reviewedAt - heldAt > LONG_WAIT_MICROS ? reviewedAt : waitedLongAt;
+    rounds++;
+    lateRounds += reviewedAt - heldAt > LAG_MAX - Timing.QUICK_RETRY ? 1 : 0;
   }
 
   boolean hasWaitedLong() {
-    return reviewedAt - waitedLongAt < REMEMBERED_MICROS;
+    return lateRounds > Math.max(1, PART_OF_LATE_ROUNDS * rounds);
   }
 
   /** Whether its triggers must not even be looked at. */
@@ -196,6 +198,8 @@ final class Effort {
     isHeavy =
         chains >= threads * MANY_CHAINS || (isSuspected() ? isHeavy : work > workShare(sharers));
     chains *= kept;
+    rounds *= kept;
+    lateRounds *= kept;
     measurePace(now, judged, covered);
     long lagMax = isHeavy ? Timing.GIVING_WAY : LAG_MAX;
     isShortOfTime =

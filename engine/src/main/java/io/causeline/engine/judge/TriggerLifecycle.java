@@ -122,7 +122,7 @@ final class TriggerLifecycle {
     } catch (NotYet question) {
       boolean waitsOn = key.hasWaited && !key.scope.isLate;
       if (waitsOn) {
-        effort.waitsOn(frontier);
+        effort.waitsOn(key.moment.previousFrontier());
       }
       if (floods && !limits.of(check).reports().at(frontier).admitSearch(frontier)) {
         return giveWay(check, use, Doubt.FLOOD);
