@@ -27,7 +27,7 @@ class SlowRoundsTest {
 
   @Test
   void aRuleWithManyReportsDoesNotGiveWayToAShortDelay() throws RuleException {
-    Scene scene = releasesAfterHops(12);
+    Scene scene = releasesAfterHops(25);
 
     assertThat(scene.gaps()).isEmpty();
     assertThat(scene.reports()).hasSize(FLOWS);
@@ -35,7 +35,7 @@ class SlowRoundsTest {
 
   @Test
   void itGivesWayToALongOne() throws RuleException {
-    assertThat(releasesAfterHops(25).gaps()).anyMatch(gap -> gap.cause() == Cause.COSTLY_RULE);
+    assertThat(releasesAfterHops(32).gaps()).anyMatch(gap -> gap.cause() == Cause.COSTLY_RULE);
   }
 
   @ParameterizedTest(name = "{0} s of replay, {1} s ago")
@@ -43,7 +43,7 @@ class SlowRoundsTest {
   void itDoesNotJustAfterAFailure(int replayed, int since, boolean givesWay) throws RuleException {
     Scene scene =
         releasesAfterHops(
-            25,
+            32,
             before -> {
               before.checkpoint(true);
               IntStream.range(0, replayed).forEach(second -> before.pass(ofSeconds(1)));
