@@ -83,6 +83,9 @@ public final class ClauseAllowances {
   /** How many monitors with as many partitions as this one would hold them all. */
   private volatile double shares = 1;
 
+  /** A suspect's key keeps its row for longer, which must not push an open match out. */
+  public boolean hasRoomForSuspects = true;
+
   private boolean mayGiveWay;
   private long measuredAt;
   private long measuredMicros;
@@ -134,7 +137,7 @@ public final class ClauseAllowances {
     public boolean admit(JudgedPartition scope, long now) {
       boolean admitted =
           !assured.isSpent(now)
-              || (!spare.isSpent(now) && (scope.isLate || retries.decrementAndGet() >= 0));
+              || (hasRoomForSuspects && !spare.isSpent(now) && (scope.isLate || retries.decrementAndGet() >= 0));
       spend(admitted ? EVENTS_CHARGED_MIN : 0, now);
       return admitted;
     }

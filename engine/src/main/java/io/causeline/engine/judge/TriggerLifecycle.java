@@ -658,7 +658,7 @@ final class TriggerLifecycle {
         || !limits.suspectGetsChain.test(trial.check.rule.name(), id)) {
       return null;
     } else if (!admits(chains, trial, code)) {
-      refused = true;
+      refused |= limits.hasRoomForSuspects;
       return null;
     }
     long at = settledAt(trial, partner);
