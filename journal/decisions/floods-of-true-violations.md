@@ -68,10 +68,11 @@ Two things kept them back. The rule about time that is still to be checked late 
 | 300 a second, less a charge for each refusal | `capture-answered` had 29,000 unchecked triggers, and one that was refused was never tried again | Up to 2,400 a second, and 30 s of that at once, while the monitor is well in time and the ledger has room. The rest are put off as a flood's reports are, and a late pass takes the larger allowance at once |
 | A suspect behind the overdue gap was dropped as already told | The run was over 10 s behind for 50 s after the loss. Its first passes paid for those chains, and its late passes took them for shown | Only the partition's own progress counts as told |
 
+A suspect's key keeps its row for longer, and on a monitor with no room that pushed open matches out (`LateWithLittleRoomTest`). So neither applies once the state has run short.
 A limit remains because a loss also makes suspects of correct flows. Half a fleet that is cut off could otherwise fill the ledger.
 
 ## The list of gaps
 
 The command read every key and every suspect's chain, only to count them. After 20,000 keys or 200 suspects it now asks for gaps in brief, which reads neither, and says "at least".
-A stored count would have needed a new format, and could not tell the keys that two parts share. With 3.2 million keys and 10,000 suspects it took 2.5 s in place of 9.8, in single runs on a crowded machine.
+A stored count would have needed a new format, and could not tell the keys that two parts share. With 3.2 million keys and 10,000 suspects it took 2.5 and 3.7 s in place of 9.8 to 15.4, on a crowded machine.
 `gaps --json`, `gaps ID` and the page still read them all.
