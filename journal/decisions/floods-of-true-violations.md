@@ -76,3 +76,33 @@ A limit remains because a loss also makes suspects of correct flows. Half a flee
 The command read every key and every suspect's chain, only to count them. After 20,000 keys or 200 suspects it now asks for gaps in brief, which reads neither, and says "at least".
 A stored count would have needed a new format, and could not tell the keys that two parts share. With 3.2 million keys and 10,000 suspects it took 2.5 and 3.7 s in place of 9.8 to 15.4, on a crowded machine.
 `gaps --json`, `gaps ID` and the page still read them all.
+
+## On five monitors
+
+Each pair of runs was made once, side by side, with 16 cores each. They have all the changes above together, and none of that day's others.
+
+| `NODES=100 JVMS=10 RATE=120000 LENGTH=90 SEED=11 bench/real starved` | Before | After |
+|---|---|---|
+| Violations; reported in the end | 17,190; all | 17,850; all |
+| **Reported within 10 s** | **44%** | **49%** |
+| Questions in 1,000 messages | 70 | 54 |
+| The archives' threads, in ns a message | 5,387 | 1,137 |
+| The longest answer | 8.0 s | 9.8 s |
+
+Nothing was false, missed or late. The host withheld about 40% of the cores in this pair, so it is also a run of starved monitors, and **does not show that the target is met.** Clauses still gave way in both.
+The longest answer came nearer to its limit. We take that for the price of giving way later, and did not confirm it.
+
+| 10 of 100 simulated nodes lost, at 250,000 messages a second, removed after 10 s | Before | After |
+|---|---|---|
+| Violations | 8,976 | 9,034 |
+| With a report or a suspect | 84.5% | All but one |
+| **The same, with a whole chain** | **82.7%** | **98.2%** |
+| `causeline gaps` | 9.3 s | 2.7 s |
+
+The monitors kept up here, so this pair does not try the suspects behind the overdue gap. Only `ManySuspectsTest` does.
+
+**What is left of the suspects.** In a smaller run all 11 short chains were of `within 5 steps`. The truck had started afresh, and its first step followed the trigger only by accident, some 20 s later.
+To show that takes a search across the loss for each step, which suspects go without on purpose.
+
+**What is left of the flood.** A report still takes about 11 rounds and 50 questions, with its growth. Three quarters of those ask every monitor what followed an event, since records do not point forward.
+Each growth also costs every voter about 0.4 ms on its one thread, to unpack, merge and pack the report again.

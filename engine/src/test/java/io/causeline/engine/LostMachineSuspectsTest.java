@@ -20,6 +20,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west node is silent. What the east one does looks like a violation, and may be none. */
 class LostMachineSuspectsTest {
@@ -98,6 +99,20 @@ class LostMachineSuspectsTest {
 
     assertThat(chain(suspect(scene))).contains("Dock/1 SEND Release");
     assertSettledByItsReturn(scene, true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "suspect-steps", withExceptions = AssertionError.class)
+  void aSuspectShowsTheStepsThatOnlyCameAfterItsTrigger() throws RuleException {
+    Scene scene =
+        withWestSilent(
+            RELEASE
+                + "must be followed by Truck(s) sends Confirm(shipment: s) within 2 steps or 1s");
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    dock.sends(new Release(1));
+    scene.east.start("Truck", 1).receives(dock.wakes().sends(new Ack(1)));
+
+    assertThat(chain(suspect(scene))).contains("Truck/1 RECEIVE Ack");
   }
 
   @Test
