@@ -223,7 +223,8 @@ public final class ApiClient {
   /** As {@link #gaps(Consumer)}, but once it has read many keys or suspects, it reads no more. */
   public GapSurvey surveyGaps(Consumer<List<Gap>> whileStalled) {
     var survey = new GapSurvey();
-    readFeed("gaps", () -> survey.hasEnoughDetail() ? "&brief=true" : "", 0, survey::add, whileStalled);
+    readFeed(
+        "gaps", () -> survey.hasEnoughDetail() ? "&brief=true" : "", 0, survey::add, whileStalled);
     return survey;
   }
 
@@ -295,7 +296,11 @@ public final class ApiClient {
 
   /** {@code further} gives each page's further parameters. */
   private long readFeed(
-      String feed, Supplier<String> further, long after, Consumer<Change> consumer, Consumer<List<Gap>> whileStalled) {
+      String feed,
+      Supplier<String> further,
+      long after,
+      Consumer<Change> consumer,
+      Consumer<List<Gap>> whileStalled) {
     String path = "/api/v1/" + feed + "?limit=" + Requests.PAGE_MOST + "&after=";
     Page page = readPage(path + after + further.get(), whileStalled);
     String lineage = page.lineage();

@@ -148,7 +148,8 @@ class FloodTest {
   @Test
   void aFloodGoesOnBesideLongSearchesWhoseRoundsAreQuick() throws RuleException {
     config.timeIsReal = true;
-    Scene scene = new Scene(config, PAID + "rule far { never Truck receives Confirm(shipment: s) }");
+    Scene scene =
+        new Scene(config, PAID + "rule far { never Truck receives Confirm(shipment: s) }");
     scene.delayMessages(ofMillis(100));
     for (int second = 0; second < 10; second++) {
       scene.pass(ofSeconds(1));

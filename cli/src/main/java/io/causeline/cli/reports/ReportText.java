@@ -154,9 +154,12 @@ public final class ReportText {
           boolean unnamed =
               others.stream().anyMatch(part -> part.keys() == null && part.rules().contains(rule));
           boolean unread =
-              others.stream().anyMatch(part -> survey.lacksKeysOf(part) && part.rules().contains(rule));
+              others.stream()
+                  .anyMatch(part -> survey.lacksKeysOf(part) && part.rules().contains(rule));
           String of =
-              named == 0 ? unread ? "of listed keys" : "" : (unread ? "of at least " : "of ") + Text.count(named, "key");
+              named == 0
+                  ? unread ? "of listed keys" : ""
+                  : (unread ? "of at least " : "of ") + Text.count(named, "key");
           String more = !unnamed ? "" : of.isEmpty() ? "not listed by key" : ", and unlisted ones";
           table.row(rule, all.from(), all.to() == null ? "" : all.to(), of + more);
         });
@@ -193,7 +196,10 @@ public final class ReportText {
         "keys",
         gap.keys() == null
             ? null
-            : survey.lacksKeysOf(gap) ? "shown by 'causeline gaps %s'".formatted(gap.id()) : listed(gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
+            : survey.lacksKeysOf(gap)
+                ? "shown by 'causeline gaps %s'".formatted(gap.id())
+                : listed(
+                    gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
     page.fact("key ranges", listed(gap.keyRanges()));
     page.fact("since", gap.isWithdrawn() ? "no report was late" : checkedLate(gap));
     page.fact("suspects", suspectsByRule(gap, parts, survey));
@@ -205,7 +211,8 @@ public final class ReportText {
     for (Gap part : parts) {
       part.suspects().forEach(suspect -> counts.merge(suspect.rule(), 1, Integer::sum));
       if (survey.unreadSuspectsOf(part) > 0) {
-        counts.merge(String.join(" or ", part.rules()), survey.unreadSuspectsOf(part), Integer::sum);
+        counts.merge(
+            String.join(" or ", part.rules()), survey.unreadSuspectsOf(part), Integer::sum);
       }
     }
     if (counts.isEmpty()) {

@@ -137,7 +137,9 @@ public final class ClauseAllowances {
     public boolean admit(JudgedPartition scope, long now) {
       boolean admitted =
           !assured.isSpent(now)
-              || (hasRoomForSuspects && !spare.isSpent(now) && (scope.isLate || retries.decrementAndGet() >= 0));
+              || (hasRoomForSuspects
+                  && !spare.isSpent(now)
+                  && (scope.isLate || retries.decrementAndGet() >= 0));
       spend(admitted ? EVENTS_CHARGED_MIN : 0, now);
       return admitted;
     }
@@ -262,7 +264,12 @@ public final class ClauseAllowances {
    * @param nothingQueues slices and answers come promptly, so a clause delays only its own keys
    */
   public void reviewEfforts(
-      List<Check> checks, long now, long judged, long covered, boolean isSurge, boolean nothingQueues) {
+      List<Check> checks,
+      long now,
+      long judged,
+      long covered,
+      boolean isSurge,
+      boolean nothingQueues) {
     int costly = 0;
     boolean severalRules = false;
     for (Check check : checks) {

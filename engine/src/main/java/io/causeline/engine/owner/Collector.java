@@ -148,8 +148,10 @@ final class Collector {
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
     long stored = situation.checkedThrough().get(partition.number);
     // The overdue gap stands for the triggers of a partition that is behind, but shows no suspect.
-    long shown = situation.flaggedThrough() > stored ? Math.max(partition.covered, stored) : covered;
-    Predicate<Unchecked> isOld = it -> gaps.isCovered(it, it.suspect() == null ? covered : shown, situation.openSince());
+    long shown =
+        situation.flaggedThrough() > stored ? Math.max(partition.covered, stored) : covered;
+    Predicate<Unchecked> isOld =
+        it -> gaps.isCovered(it, it.suspect() == null ? covered : shown, situation.openSince());
     // An earlier pass may have had no doubt, and the match open. It then needs its gap even so.
     output.unchecked.replaceAll(it -> !it.hadGap() && isOld.test(it) ? it.withoutSuspect() : it);
     output.unchecked.removeIf(isOld);

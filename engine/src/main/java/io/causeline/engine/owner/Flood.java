@@ -66,12 +66,16 @@ final class Flood {
     floodedUntil = flooding || room <= 0 ? now + REMEMBERED_MICROS : floodedUntil;
     boolean flooded = now < floodedUntil;
     // At other times few of the keys that wait will have a report.
-    free = flooded ? room - waiting(all, graph -> graph.isForChain || graph.rounds() < FEW_ROUNDS) : room;
+    free =
+        flooded
+            ? room - waiting(all, graph -> graph.isForChain || graph.rounds() < FEW_ROUNDS)
+            : room;
     wary = flooded && (wary || lag > Timing.GIVING_WAY);
     hasTime = wary ? wellInTime && free > 0 : lag <= Timing.GIVING_WAY;
     limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
     boolean mayRetry = wellInTime && now - done <= Timing.WELL_IN_TIME;
-    limits.allowRetries(!mayRetry ? 0 : flooded ? free : room - waiting(all, graph -> graph.isForChain));
+    limits.allowRetries(
+        !mayRetry ? 0 : flooded ? free : room - waiting(all, graph -> graph.isForChain));
     holdsBack = flooding && hasTime && free < 0;
   }
 

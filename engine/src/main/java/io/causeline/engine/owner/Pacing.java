@@ -135,7 +135,12 @@ final class Pacing {
     boolean blamesClauses =
         judgingIsSlow && !keepsPace && now - checkedLateAt > Timing.AGENT_RESENDS;
     limits.reviewEfforts(
-        plan.checks(), now, done, blamesClauses ? covered : now, isSurge, takesInTime && roundsAreQuick);
+        plan.checks(),
+        now,
+        done,
+        blamesClauses ? covered : now,
+        isSurge,
+        takesInTime && roundsAreQuick);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;
     reviewSpareTime(all, now, present - allStored);

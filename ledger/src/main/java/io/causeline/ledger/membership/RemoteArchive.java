@@ -81,7 +81,10 @@ public final class RemoteArchive implements StoredFindings {
     }
 
     Record value() {
-      return Stream.<Record>of(report, gap, brief, written).filter(Objects::nonNull).findAny().orElseThrow();
+      return Stream.<Record>of(report, gap, brief, written)
+          .filter(Objects::nonNull)
+          .findAny()
+          .orElseThrow();
     }
   }
 
