@@ -32,8 +32,8 @@ final class Churn {
       churn.play();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
-          "seed %d (churn) failed at %s: %s"
-              .formatted(seed, Timeline.show(churn.timeline.now()), e),
+          "seed %d (churn) failed at %s: %s%n  %s"
+              .formatted(seed, Timeline.show(churn.timeline.now()), e, String.join("\n  ", churn.faults.story)),
           e);
     }
   }
