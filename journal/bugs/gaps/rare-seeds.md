@@ -25,3 +25,4 @@
 | 167400002226 | An answer beside slow steps takes 10.2 s, as in seed-100000008863 | Open, not traced |
 | seed-7160200001662 | A chain stops at a Kafka read, 16 ms after its write, in a run with pauses of 200 s | Open. `ReadSource` answers unknown for it. Whether the position was used twice, or an old slice could not be searched, was not traced |
 | 168200000757 | A true report is late beside a late node and an unrelated dead one. The two waits seem to add up, as in seed-150000000239 | Open, not traced further |
+| 11160700000414 | `caused by … through` beside a dead neighbour, in a run with Kafka, gives a suspect where its causes would decide it | Open, not traced |

@@ -16,6 +16,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossTest {
   private final Scene scene = new Scene(PAID);
@@ -173,6 +174,37 @@ class LossTest {
     late.pass(ofMinutes(6));
 
     assertThat(late.isUnderGap("confirmed", 7, released)).isTrue();
+  }
+
+  @Test
+  void whatLateCheckingCannotReadAgainStaysCheckedForRulesWithShorterWindows()
+      throws RuleException {
+    loseOldRecordsOfNodeThatIs(Status.LIVE);
+  }
+
+  /** The open find gone-and-unread. */
+  @Test
+  @ExpectedToFail(value = "gone-and-unread", withExceptions = AssertionError.class)
+  void soItDoesIfItsNodeHasGoneSince() throws RuleException {
+    loseOldRecordsOfNodeThatIs(Status.GONE);
+  }
+
+  private static void loseOldRecordsOfNodeThatIs(Status status) throws RuleException {
+    Scene late = new Scene(CONFIRMED.replace("5 steps or 1h", "5m") + Freight.PAID);
+    late.pass(ofSeconds(1));
+    late.west.fallsSilent();
+    late.pass(ofSeconds(2));
+    late.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = late.now();
+    late.pass(ofSeconds(20));
+    late.showCheckedThrough();
+    late.engine.losePieces(Times.micros(released));
+    late.east.becomes(status);
+    late.west.becomes(Status.LIVE);
+    late.pass(ofSeconds(10));
+
+    assertThat(late.isUnderGap("confirmed", 8, released)).isTrue();
+    assertThat(late.isUnderGap("paid", 8, released)).isFalse();
   }
 
   /**

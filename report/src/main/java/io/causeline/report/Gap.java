@@ -205,6 +205,24 @@ public record Gap(
         wallClocksAheadMs);
   }
 
+  public Gap withRules(List<String> others) {
+    return new Gap(
+        id,
+        others,
+        from,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        suspects,
+        incident,
+        checkedLate,
+        beforeJoining,
+        cause,
+        wallClocksAheadMs);
+  }
+
   public Gap startingAt(Instant start) {
     return spanning(start, to);
   }

@@ -20,6 +20,8 @@ import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -262,7 +264,7 @@ public final class GapBook {
     if (trigger.clock() > covered) {
       return false;
     } else if (trigger.doubt() == Doubt.REMOVED) {
-      return reachOfEnded(trigger.rule()) < covered - trigger.clock();
+      return reachOfEnded(trigger.rule(), Long.MAX_VALUE) < covered - trigger.clock();
     }
     for (InstalledRule rule : plan.edition().rules()) {
       if (rule.rule().name().equals(trigger.rule())) {
@@ -277,12 +279,12 @@ public final class GapBook {
   }
 
   /** A clause that has been removed may have reached further than its rule now does. */
-  private long reachOfEnded(String rule) {
+  private long reachOfEnded(String rule, long ifNone) {
     return plan.edition().ended().stream()
         .filter(it -> it.name().equals(rule))
         .mapToLong(EndedRule::reachMicros)
         .max()
-        .orElse(Long.MAX_VALUE);
+        .orElse(ifNone);
   }
 
   /** Late checking opens old matches again, and their old gap cannot stand for a new doubt. */
@@ -336,18 +338,28 @@ public final class GapBook {
     List<Gap> taken = new ArrayList<>(joins);
     joins.clear();
     var changed = gaps.take();
-    long earliest = changed.isEmpty() ? 0 : earliestUnsettled(checkedThrough);
+    Map<String, Long> byRule = changed.isEmpty() ? Map.of() : earliestUnsettled(checkedThrough);
+    long earliest =
+        byRule.isEmpty() ? unsettledFrom(checkedThrough, 0) : Collections.min(byRule.values());
     changed.stream()
-        .map(gap -> passed.cut(gap, earliest, openLosses))
+        .map(gap -> passed.cut(gap, earliest, byRule, openLosses))
         .filter(Objects::nonNull)
         .forEach(taken::add);
     passed.endTurn();
     return taken;
   }
 
-  private long earliestUnsettled(long checkedThrough) {
-    long reach =
-        plan.edition().rules().stream().mapToLong(it -> it.rule().reachMicros()).max().orElse(0);
-    return checkedThrough - Math.min(checkedThrough, reach) - 2 * progress.skewSince(0);
+  /** By rule, its earliest trigger whose violation may not have been settled by this time. */
+  private Map<String, Long> earliestUnsettled(long time) {
+    Map<String, Long> earliest = new HashMap<>();
+    for (InstalledRule rule : plan.edition().rules()) {
+      long reach = Math.max(rule.rule().reachMicros(), reachOfEnded(rule.rule().name(), 0));
+      earliest.put(rule.rule().name(), unsettledFrom(time, reach));
+    }
+    return earliest;
+  }
+
+  private long unsettledFrom(long time, long reach) {
+    return time - Math.min(time, reach) - 2 * progress.skewSince(0);
   }
 }

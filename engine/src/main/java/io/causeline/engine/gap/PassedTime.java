@@ -30,11 +30,14 @@ final class PassedTime {
   /**
    * The statement without the time before {@code earliest}, or null if nothing is left to say.
    *
+   * @param byRule the same time for each rule alone
    * @param openLosses the gaps that the ledger has as open
    */
-  @Nullable Gap cut(Gap gap, long earliest, Set<String> openLosses) {
+  @Nullable Gap cut(Gap gap, long earliest, Map<String, Long> byRule, Set<String> openLosses) {
     Long statedFrom = gap.to() == null ? null : statedOpen.remove(gap.id());
-    Gap rest = cut(gap, earliest, statedFrom != null || openLosses.contains(gap.id()));
+    boolean closes = statedFrom != null || openLosses.contains(gap.id());
+    Gap rest = isNews(gap) ? gap : cut(gap, earliest, closes);
+    rest = rest == null || closes || isNews(gap) ? rest : withoutPassedRules(rest, byRule);
     if (rest != null && rest.to() == null) {
       statedOpen.merge(rest.id(), Times.micros(rest.from()), Math::min);
     } else if (rest != null
@@ -46,16 +49,27 @@ final class PassedTime {
     return rest;
   }
 
-  private @Nullable Gap cut(Gap gap, long earliest, boolean closes) {
-    Instant to = gap.to();
+  private boolean isNews(Gap gap) {
     List<String> nodes = gap.nodes();
-    if (nodes == null
+    return nodes == null
         || gap.keys() != null
         || gap.keyRanges() != null
         // An idle node shows only later that it was behind the rules.
         || gap.cause() == Cause.RULE_CHANGED
-        || nodes.stream().anyMatch(nodesWithNews::contains)
-        || Times.micros(gap.from()) >= earliest) {
+        || nodes.stream().anyMatch(nodesWithNews::contains);
+  }
+
+  /** One rule with long windows must not put the others' old triggers in doubt. */
+  private static @Nullable Gap withoutPassedRules(Gap gap, Map<String, Long> earliest) {
+    long to = gap.to() == null ? Long.MAX_VALUE : Times.micros(gap.to());
+    List<String> rules =
+        gap.rules().stream().filter(rule -> earliest.getOrDefault(rule, 0L) <= to).toList();
+    return rules.equals(gap.rules()) ? gap : rules.isEmpty() ? null : gap.withRules(rules);
+  }
+
+  private static @Nullable Gap cut(Gap gap, long earliest, boolean closes) {
+    Instant to = gap.to();
+    if (Times.micros(gap.from()) >= earliest) {
       return gap;
     } else if (to == null || Times.micros(to) >= earliest) {
       return gap.startingAt(Times.instant(earliest));

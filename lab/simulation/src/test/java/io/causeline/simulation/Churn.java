@@ -33,13 +33,18 @@ final class Churn {
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
           "seed %d (churn) failed at %s: %s%n  %s"
-              .formatted(seed, Timeline.show(churn.timeline.now()), e, String.join("\n  ", churn.faults.story)),
+              .formatted(
+                  seed,
+                  Timeline.show(churn.timeline.now()),
+                  e,
+                  String.join("\n  ", churn.faults.story)),
           e);
     }
   }
 
   private void play() {
     world.workload.hasLongFlows = true;
+    world.oracle.sparesHealthyTime = false;
     world.monitors.forEach(SimMonitor::start);
     for (int nodes = 0; nodes < 6; nodes++) {
       world.addAgent();

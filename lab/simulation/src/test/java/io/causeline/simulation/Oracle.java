@@ -48,6 +48,9 @@ final class Oracle {
   /** What is settled after the rules were removed is no violation. */
   long rulesEndAt = Long.MAX_VALUE;
 
+  /** Under faults with no limit, old records may be lost before a late pass has read them. */
+  boolean sparesHealthyTime = true;
+
   /** The longest that a violation has waited for its report or gap. */
   long longestWait;
 
@@ -157,7 +160,8 @@ final class Oracle {
    */
   void checkSparesHealthyTime(Gap gap) {
     long now = world.timeline.now();
-    if (!healthy.isEnteredBy(gap, now)
+    if (!sparesHealthyTime
+        || !healthy.isEnteredBy(gap, now)
         || gap.cause() == Cause.RAN_UNHEARD
         || gap.cause() == Cause.NOT_STORED) {
       return;
