@@ -4,8 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A future or a task, to which the weaver has added room for what the agent knows of it. */
 public interface Noted {
-  /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
-  long BY_A_LIBRARY = -1;
 
   @Nullable Object causelineOutcome();
 

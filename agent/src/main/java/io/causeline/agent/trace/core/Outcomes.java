@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Outcomes {
   public static final String FIELD = "causelineOutcome";
 
+  /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
+  public static final long BY_A_LIBRARY = -1;
+
   /** The note of a future that was seen to get a result with no past, such as a constant's. */
   public static final Object NO_PAST = new Object();
 

@@ -48,12 +48,12 @@ public final class Promises {
   /** For a future that only the framework reads, and whose result then has no past. */
   @ForceInline
   public static void leaveUnnoted(Noted future) {
-    future.causelineMadeBy(Noted.BY_A_LIBRARY);
+    future.causelineMadeBy(Outcomes.BY_A_LIBRARY);
   }
 
   @ForceInline
   public static boolean isUnnoted(Noted future) {
-    return future.causelineMaker() == Noted.BY_A_LIBRARY;
+    return future.causelineMaker() == Outcomes.BY_A_LIBRARY;
   }
 
   /** Notes that the running code is about to complete a promise. */

@@ -157,7 +157,7 @@ public final class Tasks {
 
   @ForceInline
   private static boolean isForkedByALibrary(Object task) {
-    return task instanceof Noted noted && noted.causelineMaker() <= Noted.BY_A_LIBRARY;
+    return task instanceof Noted noted && noted.causelineMaker() <= Outcomes.BY_A_LIBRARY;
   }
 
   @DontInline
@@ -171,7 +171,7 @@ public final class Tasks {
     } else if (task instanceof Noted noted) {
       boolean dispatched =
           origin == Origin.MAILBOX && pool != null && Framework.owns(pool.getClass());
-      noted.causelineMadeBy(dispatched ? OF_A_DISPATCHER : Noted.BY_A_LIBRARY);
+      noted.causelineMadeBy(dispatched ? OF_A_DISPATCHER : Outcomes.BY_A_LIBRARY);
     }
   }
 
