@@ -491,8 +491,10 @@ public final class Continuation {
 
   /** The set-up's send, if its strand has recorded no more than that. */
   public @Nullable Completion onlySetUp() {
-    boolean isAll = isEventless() && zipped == null && setUp().includesAll(inputs);
-    return isAll ? setUp().completion() : null;
+    SetUp from = setUp;
+    return from != null && isEventless() && zipped == null && from.includesAll(inputs)
+        ? from.completion()
+        : null;
   }
 
   /** Whether its strand has nothing so far that a rule could name, and has read no crossing. */
