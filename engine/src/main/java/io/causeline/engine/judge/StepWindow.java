@@ -81,7 +81,9 @@ final class StepWindow {
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
     long olderThrough = clock - Use.microsBack(row.use(use));
     if ((row.useIs(use, Use.BY_NEWS)
-            ? olderThrough < earliestAfter(trial) && isInAnotherOrder(trial.cell, cell)
+            ? olderThrough < earliestAfter(trial)
+                && isInAnotherOrder(trial.cell, cell)
+                && trustsNews(trial, clock)
             : olderThrough < earliest)
         || (early == 0
             && lastOlderStep <= trial.record
@@ -108,14 +110,21 @@ final class StepWindow {
     return !row.is(cell, Cell.ON_STRAND)
         && !trial.check.asksAgainLater
         && isInAnotherOrder(trial.cell, cell)
-        && key.scope.recentSteps.isFedBefore(row.actor(cell), lastOlderStep, asEvent(trial));
+        && key.scope.recentSteps.isFedBefore(
+            row.actor(cell), lastOlderStep, asEvent(trial, row.clock(cell)));
   }
 
-  private RecentSteps.Event asEvent(Trial trial) {
+  /** A lost node's clock may be wrong, and then its stamps make old news of new messages. */
+  private boolean trustsNews(Trial trial, long until) {
+    return !key.coverage.ofAllServices().lacksLinks(earliestAfter(trial), until);
+  }
+
+  private RecentSteps.Event asEvent(Trial trial, long until) {
     long from = earliestAfter(trial);
     return new RecentSteps.Event(
         readEarlyBy(trial) == 0 ? trial.record : Stamp.NONE,
         from,
+        trustsNews(trial, until),
         record -> key.allUpToAreBefore(record, from));
   }
 
@@ -146,7 +155,7 @@ final class StepWindow {
   /** Whether the outlines show no more steps from the trigger on, over all incarnations. */
   private boolean tookAtMost(int steps, Trial trial, long until, boolean byNews) {
     long from = earliestAfter(trial);
-    RecentSteps.Event event = byNews ? asEvent(trial) : null;
+    RecentSteps.Event event = byNews ? asEvent(trial, until) : null;
     RecentSteps recent = key.scope.recentSteps;
     return !trial.check.asksAgainLater
         && recent.covers(key.plan.edition().version(), until)

@@ -334,7 +334,9 @@ public final class Search {
     return record.newsAge == 0
         || record.clock - record.newsAge >= earliest
         || from.mayBeInOrderOf(record)
-        || record.type.hidesCauses();
+        || record.type.hidesCauses()
+        // A lost node's clock may be wrong, and then its stamps make old news of new messages.
+        || graph.coverage.lacksLinks(since, record.clock);
   }
 
   private void meet(Reached.Visit visit, Reached other, boolean isForward) {

@@ -20,9 +20,10 @@ public final class RecentSteps {
    *
    * @param record {@link Stamp#NONE} if ids prove nothing of it
    * @param from nothing with a lower clock follows it
+   * @param trustsNews whether that holds of the clocks in stamps too
    * @param isEarlier whether all of a node's records up to one surely have such a clock
    */
-  public record Event(long record, long from, LongPredicate isEarlier) {}
+  public record Event(long record, long from, boolean trustsNews, LongPredicate isEarlier) {}
 
   private record Taken(long slice, long latestEarlier, SteppedActors actors) {}
 
@@ -105,7 +106,8 @@ public final class RecentSteps {
             || !feed.isFedBefore(event.record, upTo)
             || (feed.result() != Stamp.NONE && !event.isEarlier.test(feed.result()))) {
           return false;
-        } else if (feed.news() < event.from) {
+        } else if ((event.trustsNews && feed.news() < event.from)
+            || event.isEarlier.test(feed.previous())) {
           return true;
         }
         upTo = feed.previous();
