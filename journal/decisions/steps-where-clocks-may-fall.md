@@ -12,7 +12,7 @@ Three things make that likely just when hops are slow:
 
 - A fall is feared after any loss, beside any crossing, and when an overloaded or new owner cannot ask the slice before. One such slice counts for every trigger that is still in flight.
 - A stalled node states a large error.
-- The search then went back through the actor's whole backlog, since it took no news beside a loss, and fetched each sender's record only to see its clock. It also grew four times as much forward, from a busy dock.
+- The search then went far back through the actor's backlog, since it held news against the clocks' error even where no clock fell, and took none beside a loss. It fetched each sender's record only to see its clock. It also grew four times as much forward, from a busy dock.
 
 The clusters' profiles fit that. The method that only runs beside a feared fall has 17 samples in the storms and none before them. They do not show why the fall was feared.
 
@@ -46,6 +46,8 @@ Two smaller changes came from reading and from the new test:
 Of the eight mutants `feed-*`, the property test catches four, with `ONE_FEEDER`, and unit tests the others. Its first form had five feeds in 60 cases, and missed both mutants that were tried.
 It also passed 250 cases with a fall always feared, which is where feeds say yes.
 
+We also let searches take news beside a loss. **That gave a false report,** and is [undone](../bugs/clocks/news-from-a-wrong-clock.md).
+
 ## What each gains
 
 `bench/run reference --rate 150000 --nodes 42 --seconds 18 --seed 311 --stall 4000 --clock-error 100000 --rules paid-release.rules`, with `Coverage.fallSince` patched to fear a fall always.
@@ -65,7 +67,12 @@ The machine was too crowded to time them.
 A slice's owner answered questions in their order, 48 at a time. So in a storm each round of a report's chain waited behind all the searches, and a batch of wide ones held up the cells.
 Questions about over 128 records now have a queue of their own. They come after the others' replies are sent, twelve at a time, and at least one batch in each turn. `QuestionStormTest` shows the order. Its gain under load was not measured by itself.
 
+## Under load
+
+In the tenfold burst on ten machines, with simulators that fell 4 s behind, step windows then took 8% of the judging threads' time, nearly all of it in tallies and feeds. Their searches alone had taken a third. That run [failed all the same](proof-runs.md).
+[With two of five monitors killed](the-tenfold-burst.md#after-the-feeds) there was no storm of questions.
+
 ## What is left
 
-- An actor that hears from several nodes within the error has no feed. Its search now ends at that error, however long the backlog. If a fresh message from elsewhere comes first, the search spans the whole flight, and the answer is mostly a true violation.
+- An actor that hears from several nodes within the error has no feed. Unless something is lost, its search now ends at that error, however long the backlog. If a fresh message from elsewhere comes first, the search spans the whole flight, and the answer is mostly a true violation.
 - Beside a loss, a trigger whose event takes over a second is counted with a question, and left unchecked, since the steps may be on the lost node.

@@ -48,4 +48,25 @@ That run did not stall as the large one did. But a cluster of 1,000 nodes did, w
 **Questions were shared among threads only once they had decoded 1 MB, or in a turn's second batch.** In a storm their pieces are decoded already, and the first batch of 48 takes the turn's whole 20 ms. So none was ever shared.
 They now are from a turn's start, if the turn before ran out of time. Also, each record that a search reached set a volatile flag, in a method that took 23% of that time. It is now set once.
 
-**The burst has not been run again since.** The storm itself remains, and a single large question still holds up cells. Answering on other threads than the one that serves cells would end that.
+A single large question still holds up cells. Answering on other threads than the one that serves cells would end that.
+
+## After the feeds
+
+`SEED=9417 KILL=2 bench/burst 10` at 9d06eec6, once, on a virtual machine of 32 cores. It has [feeds and the queue for wide searches](steps-where-clocks-may-fall.md), and the sharing above.
+**Of 15,644 violations, 52% were reported in time,** against 57% before. But all had their reports by the time of `verify`, against 73%, and there were 8 gaps in place of 196. None was false, missed or late.
+
+| Seconds | Linked, millions a second | Questions a second | Judging's lag | The busiest `slices` thread | Idle | Withheld by the host |
+|---|---|---|---|---|---|---|
+| 60 to 65, before the kill | 15.9 | 6,200 | 1.7 s | 25% | 18% | 0 |
+| 65 to 75 | 8.3 | Up to 5,400 | 3.5 to 11.6 s | 20 to 29% | 14 to 32% | 9 to 28% |
+| 75 to 90 | 4.5 | 1,900 to 2,600 | 15 to 20 s | 21 to 41% | 26 to 65% | 0 to 16% |
+| 90 to 110 | 7.7 | 2,500 to 6,200 | 22 to 27 s | 47 to 49% | 26 to 41% | 0 to 2% |
+
+The standstill is gone: no thread was saturated, questions stayed at their usual rate, and the monitor that we followed had no full collection. **What stands in the way now:**
+
+- **The takeover begins too late.** Within 10 s of the kill, judging was 11.6 s behind. From then on no report can be in time until the backlog is gone, and the burst lasts 15 s more.
+- **Linkers wait for the disk.** They were blocked for 134 s on pages that were not in the cache, where they ran for about 350. We take those for the spare copies of the dead monitors' slices, which are written past the cache and read one piece at a time.
+  Reading them ahead was not built. All five monitors share one disk here, which wrote up to 740 MB a second meanwhile.
+- **There is little to catch up with.** Five monitors left 18% of the cores idle at this rate.
+
+The profile of that run failed to start, so the rest of the idle time is not explained.
