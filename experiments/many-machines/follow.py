@@ -32,7 +32,7 @@ while time.time() < end:
         link.request("GET", "/api/v1/status")
         status = json.load(link.getresponse())
         now = seconds(status["now"])
-        told = now - seconds(status["checkedThrough"])
+        told = now - seconds(status["checkedThrough"] or status["now"])
     except (OSError, HTTPException, KeyError) as failure:
         print(round(time.time()), host, repr(failure), flush=True)
         host, port = next(monitors)
