@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -58,11 +59,13 @@ class SuspectsApiTest {
 
     Map<String, Gap> gaps = survey.gaps().stream().collect(Collectors.toMap(Gap::id, it -> it));
     assertThat(gaps).hasSize(32);
-    assertThat(gaps.get("part-0").keys()).hasSize(5_000);
-    assertThat(survey.lacksKeysOf(gaps.get("part-0"))).isFalse();
-    assertThat(gaps.get("last").keys()).isEmpty();
-    assertThat(survey.lacksKeysOf(gaps.get("last"))).isTrue();
-    assertThat(survey.unreadSuspectsOf(gaps.get("last"))).isEqualTo(4);
+    Gap first = Objects.requireNonNull(gaps.get("part-0"));
+    Gap last = Objects.requireNonNull(gaps.get("last"));
+    assertThat(first.keys()).hasSize(5_000);
+    assertThat(survey.lacksKeysOf(first)).isFalse();
+    assertThat(last.keys()).isEmpty();
+    assertThat(survey.lacksKeysOf(last)).isTrue();
+    assertThat(survey.unreadSuspectsOf(last)).isEqualTo(4);
   }
 
   @Test
