@@ -12,6 +12,7 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -147,22 +148,7 @@ class FloodTest {
 
   @Test
   void aFloodGoesOnBesideLongSearchesWhoseRoundsAreQuick() throws RuleException {
-    config.timeIsReal = true;
-    Scene scene =
-        new Scene(config, PAID + "rule far { never Truck receives Confirm(shipment: s) }");
-    scene.delayMessages(ofMillis(100));
-    for (int second = 0; second < 10; second++) {
-      scene.pass(ofSeconds(1));
-    }
-    // Each hop lies in a slice of its own, and so costs its chain a round of 200 ms.
-    List<Scene.Sent> hops =
-        LongStream.range(0, 20).mapToObj(it -> scene.fromOutside(new Freight.Confirm(it))).toList();
-    for (int hop = 0; hop < 18; hop++) {
-      scene.pass(ofMillis(100));
-      Entity relay = scene.west.start("Relay", hop);
-      hops = hops.stream().map(it -> relay.receives(it).sends(it.message())).toList();
-    }
-    hops.forEach(scene.west.start("Truck", 1)::receives);
+    Scene scene = withLongSearches(18, ofMillis(100));
     for (int slice = 0; slice < 60; slice++) {
       breakIt(scene, 100 * slice + 100, slice < 45 ? 100 : 0);
       scene.pass(ofMillis(100));
@@ -171,6 +157,39 @@ class FloodTest {
 
     assertThat(scene.gaps()).isEmpty();
     assertThat(scene.reports()).hasSize(4_520).allMatch(Report::complete);
+  }
+
+  @Test
+  void whatWasPutOffIsReportedBesideLongSearchesWhoseRoundsAreVeryQuick() throws RuleException {
+    Scene scene = withLongSearches(46, ofMillis(50));
+    for (int round = 0; round < 88; round++) {
+      scene.engine.storeHasRoomFor(round < 40 ? 0 : 10_000);
+      breakIt(scene, 100 + round, round == 32 ? 3_000 : 0);
+      scene.pass(ofMillis(50));
+      scene.showCheckedThrough();
+    }
+
+    assertThat(scene.gaps()).isNotEmpty();
+    assertThat(scene.reports()).hasSize(3_000).allMatch(report -> report.rule().equals("paid"));
+  }
+
+  private Scene withLongSearches(int rounds, Duration delay) throws RuleException {
+    config.timeIsReal = true;
+    Scene scene = new Scene(config, PAID + "rule far { never Truck receives Confirm(shipment: s) }");
+    scene.delayMessages(delay);
+    for (int second = 0; second < 10; second++) {
+      scene.pass(ofSeconds(1));
+    }
+    // Each hop lies in a slice of its own, and so costs its chain a round.
+    List<Scene.Sent> hops =
+        LongStream.range(0, 20).mapToObj(it -> scene.fromOutside(new Freight.Confirm(it))).toList();
+    for (int hop = 0; hop < rounds; hop++) {
+      scene.pass(ofMillis(100));
+      Entity relay = scene.west.start("Relay", hop);
+      hops = hops.stream().map(it -> relay.receives(it).sends(it.message())).toList();
+    }
+    hops.forEach(scene.west.start("Truck", 1)::receives);
+    return scene;
   }
 
   @Test

@@ -50,17 +50,17 @@ final class Flood {
   /**
    * Call it before each turn.
    *
-   * @param done how far this monitor has come
-   * @param doneButForWaits the same, without the searches that fewer chains would not speed up
+   * @param doneForRetries how far this monitor has come, as that counts for what was put off
+   * @param done the same for the present. Searches that fewer chains would not speed up are left out
    * @param stored how far all monitors are in the ledger
    */
-  void review(List<Partition> all, long now, long done, long doneButForWaits, long stored) {
+  void review(List<Partition> all, long now, long doneForRetries, long done, long stored) {
     long judged = now;
     for (Partition partition : all) {
       judged = Math.min(judged, partition.pass.judgedThrough());
     }
     // The leader's gap goes by the ledger, where any monitor's progress waits behind the reports.
-    long lag = Math.max(now - doneButForWaits, now - stored - STORING_MICROS);
+    long lag = Math.max(now - done, now - stored - STORING_MICROS);
     boolean wellInTime = lag <= Timing.WELL_IN_TIME;
     flooding = limits.isAnyFlooding(judged);
     floodedUntil = flooding || room <= 0 ? now + REMEMBERED_MICROS : floodedUntil;
@@ -73,7 +73,7 @@ final class Flood {
     wary = flooded && (wary || lag > Timing.GIVING_WAY);
     hasTime = wary ? wellInTime && free > 0 : lag <= Timing.GIVING_WAY;
     limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
-    boolean mayRetry = wellInTime && now - done <= Timing.WELL_IN_TIME;
+    boolean mayRetry = wellInTime && now - doneForRetries <= Timing.WELL_IN_TIME;
     limits.allowRetries(
         !mayRetry ? 0 : flooded ? free : room - waiting(all, graph -> graph.isForChain));
     holdsBack = flooding && hasTime && free < 0;
