@@ -44,13 +44,14 @@ Fewer chains shorten a search only if its rounds queue behind theirs.
 | **Go by how long an answer takes** | Chosen. That includes the turns at both ends, the archive and the network |
 
 While answers take under 250 ms on average, a flood goes by how far the slices have been taken, and by the ledger's room. Keys that have searched for four rounds, and have begun no chain, take none of that room.
-A clause is then blamed for its cost only if 3% of its own rounds come over 3.2 s late. Late checking and retries still go by the whole lag, so they yield first.
+A clause is then blamed for its cost only if 3% of its own rounds come over 3.2 s late. Late checking still goes by the whole lag, so it yields first. So do retries, unless answers take under 125 ms: a violation that was refused for a moment can then still be in time.
 
 A turn with 32 answered keys is now shared between threads after 3 ms. It ran alone for up to 50 ms, which each round of each search then waited for. Late passes stop after those 50 ms, so they had only ever had one thread.
 
 **Cost.** Searches that take a steady 5 s in quick rounds no longer give way, so `checkedThrough` is that old. `SlowRoundsTest` demanded a gap for them. It now demands none there, and one at 6.4 s.
 
 **What did not help.** Fetching a report's explanation beside its causes should have saved a third of the rounds. It saved 1%, since the way to the actor and its explanation are the longest sequence themselves.
+Asking all slices of a short window at once for its effects saved 12% of the questions and no time. We left it out, since correct flows use that search too.
 
 ## An answer that is given up read as a loss
 
@@ -79,7 +80,7 @@ A stored count would have needed a new format, and could not tell the keys that 
 
 ## On five monitors
 
-Each pair of runs was made once, side by side, with 16 cores each. They have all the changes above together, and none of that day's others.
+Each pair of runs was made once, side by side, with 16 cores each. They have the changes above together, but for the earlier retries and the guard for short state.
 
 | `NODES=100 JVMS=10 RATE=120000 LENGTH=90 SEED=11 bench/real starved` | Before | After |
 |---|---|---|

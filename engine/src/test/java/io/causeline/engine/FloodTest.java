@@ -175,7 +175,8 @@ class FloodTest {
 
   private Scene withLongSearches(int rounds, Duration delay) throws RuleException {
     config.timeIsReal = true;
-    Scene scene = new Scene(config, PAID + "rule far { never Truck receives Confirm(shipment: s) }");
+    Scene scene =
+        new Scene(config, PAID + "rule far { never Truck receives Confirm(shipment: s) }");
     scene.delayMessages(delay);
     for (int second = 0; second < 10; second++) {
       scene.pass(ofSeconds(1));

@@ -51,7 +51,8 @@ final class Flood {
    * Call it before each turn.
    *
    * @param doneForRetries how far this monitor has come, as that counts for what was put off
-   * @param done the same for the present. Searches that fewer chains would not speed up are left out
+   * @param done the same for the present. Searches that fewer chains would not speed up are left
+   *     out
    * @param stored how far all monitors are in the ledger
    */
   void review(List<Partition> all, long now, long doneForRetries, long done, long stored) {

@@ -124,7 +124,12 @@ final class Pacing {
 
     // Retries stop well before their questions would make the present give way.
     boolean hasSlack = roundsAreQuick && questions.usualAnswerMicros() < QUICK_ANSWER_MICROS / 2;
-    flood.review(all, now, hasSlack ? taken : done, roundsAreQuick ? taken : done, inLedger == 0 ? now : allStored);
+    flood.review(
+        all,
+        now,
+        hasSlack ? taken : done,
+        roundsAreQuick ? taken : done,
+        inLedger == 0 ? now : allStored);
     boolean judgingIsSlow =
         measureBusyShare() > BUSY_SHARE || (lag > SPARE_TIME_LAG && searchesAreSlow(all));
     checkedLateAt = all.stream().anyMatch(this::isCheckingLate) ? now : checkedLateAt;
