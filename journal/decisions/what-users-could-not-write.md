@@ -13,7 +13,8 @@ With no window, a sequence kept its first events for the whole run, and one loss
 
 An event is kept for the sum of the windows after it, and a loss counts only that far back. The test of time is a clause's own, so a close call is unchecked. It comes before the search for an order, which costs more.
 
-**Tests.** `SequenceTest`, three rule tests in `edges.tests`, and the property test's `TIMED_SEQUENCES`. Over 2,000 cases, from three ranges that include crossings, had no fault.
+**Tests.** `SequenceTest`, three rule tests in `edges.tests`, and the property test's `TIMED_SEQUENCES`. About 6,000 cases had no wrong answer, and 1,000 of them gave the same findings with and without the short path.
+Three had a lesser fault beside a lost node: a needless gap (17166000010685), a late report (17168000010221) and a missing suspect (17000000005358). Each still has it when its own rule's `then` has no window, so they are among the known issues.
 
 ## Left out
 
