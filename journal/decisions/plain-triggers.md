@@ -58,3 +58,6 @@ So `compare` now demands that both paths pass the verifier, which it did not bef
 |---|---|
 | The clause's budget is not spent | It is deleted. Without it a plain trigger is rightly held, at less cost than its gap |
 | The row has no notes | We had read it as needless, and were wrong. A trigger that has waited for an undecided end of its history needs it, and `plain-notes-ignored` is now caught |
+
+`compare` then passed 400 cases from five ranges of seeds. `mutate` caught all 117 mutants, in three runs by name on builds from ccd5a195 to 6406c275.
+It first missed two. `snapshot-drops-an-event` no longer compiled. `search-by-news-skips-own-event` needs an actor whose identity changes under a new hash, and has a scene now.
