@@ -9,6 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
+from harness.api import Json
 from harness.processes import send_signal
 from harness.script import CONTROL, give_up, instant
 from harness.setups.programs import ProgramRun
@@ -20,6 +21,11 @@ rule shipped-soon {
 }
 """
 KEYS = [f"order-{number}" for number in range(20)]
+
+
+def extent(gap: Json) -> list[object]:
+    return [gap.get(it) for it in ("id", "reason", "from", "to", "keys", "keyRanges")]
+
 
 with ProgramRun(RULES, "Desk.java") as run:
     desk, other = run.start("desk", "Desk"), run.start("other", "Desk")
@@ -39,6 +45,8 @@ with ProgramRun(RULES, "Desk.java") as run:
     if status["rules"][0]["counts"]["held"] != len(KEYS):
         give_up(f"not all orders held: {status['rules'][0]['counts']}")
     print(f"All held, and checkedThrough is {instant(status['checkedThrough']) - paid_at:.0f} s on")
+    # The wait for the frozen JVM has made answers late. That gap may stay, exactly as it is.
+    waits = [extent(gap) for gap in run.read("gaps") if gap["cause"] == "behind"]
     (run.work / "edited.rules").write_text(RULES.replace("5s", "6s"))
     run.causeline("rules", "apply", run.work / "edited.rules")
     time.sleep(3)
@@ -48,6 +56,7 @@ with ProgramRun(RULES, "Desk.java") as run:
     _, gaps = run.settle(8)
 
 old = [gap for gap in gaps if not gap.get("nodes") and instant(gap["from"]) < paid_at + 3]
+old = [gap for gap in old if extent(gap) not in waits]
 for gap in old:
     came = "before" if gap["id"] in before else "after"
     print(f"{len(gap.get('keys') or [])} keys, {came} the JVM's return: {gap['reason']}")
