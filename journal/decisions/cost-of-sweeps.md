@@ -27,3 +27,18 @@ No method of ours has more than 2.2% by itself. The simulation's profile is as f
 
 Two things made sweeps more useful. A case hangs only after 60 s of its own processor time: by the wall clock a busy machine gave 11 hangs in about 110,000 cases.
 And one run can take seeds from several ranges. Killed containers, unequal clocks and collections each have their own, which a sweep of one range never draws.
+
+## The last sweeps of 0.8.0
+
+They had one crowded core each, so they fall far short of the 100,000 cases and 3,000 seeds that were asked for.
+
+| Build | Property cases | Runs of the simulation |
+|---|---|---|
+| ccd5a1958 | 4,000 | |
+| 91a9b1b96 | | 189 |
+| From b39001f2b to just before 13df2602d | 2,000 | 81 |
+| 13df2602d | 12,000 | 297 |
+
+Of each nine runs of the simulation, four had usual faults, and one each a calm cluster, late nodes, full logs, a takeover while behind, and [overlapping faults](../bugs/gaps/churn-missed-one.md#the-simulations-churn).
+No case or run had a false report or a miss. Two runs showed a fault of the oracle, and one of those then [a gap that errs wide](../bugs/gaps/gone-and-unread.md).
+Ten cases had [a late report, a missing suspect or match, or a needless suspect](../bugs/gaps/rare-seeds.md). The nine of those that were run on ccd5a1958 fail there too.

@@ -33,3 +33,5 @@ That fits the run: it had losses, starved monitors, and `paid-release`, whose wi
 
 It loses up to three machines for good, under faults that overlap with no limit, and demands only that no answer is wrong or missing.
 Two of its first 21 seeds had a "silent miss, ahead of the ledger", and both were the oracle's. A match had a stored gap, and was broken only while the ledger stalled. The oracle then looked only at the overdue gap. It now also takes a stored gap that stands.
+
+With the fix, one more run of the script on four crowded cores missed none of 592 violations, and left 21% without a report.
