@@ -161,12 +161,11 @@ final class App implements AutoCloseable {
   /** The test application and these jars. */
   static String classPathWith(List<String> jars) throws IOException {
     List<String> entries = new ArrayList<>(jars);
+    // Only one copy: with two, the application would be too large to read at once.
+    // agent/on-jars has compiled its own.
     if (entries.stream().anyMatch(jar -> jar.contains("akka-actor_"))) {
       entries.add(rebrandedClasses().toString());
-    }
-    // agent/on-jars has compiled its own. Both would make the application too large to read at
-    // once.
-    if (entries.stream().noneMatch(entry -> entry.endsWith("on-jars/classes"))) {
+    } else if (entries.stream().noneMatch(entry -> entry.endsWith("on-jars/classes"))) {
       entries.add(TEST_CLASSES.toString());
     }
     return String.join(File.pathSeparator, entries);
@@ -218,10 +217,20 @@ final class App implements AutoCloseable {
     Path folder =
         Path.of("target", "akka-test-classes", Long.toString(ProcessHandle.current().pid()));
     if (!Files.exists(folder)) {
+      copyTestClasses(folder);
       rebrand(TEST_CLASSES.resolve("testapp"), folder.resolve("testapp"));
       rebrand(TEST_CLASSES.resolve("org/apache/pekko/connector"), folder.resolve("akka/connector"));
     }
     return folder;
+  }
+
+  private static void copyTestClasses(Path to) throws IOException {
+    Files.createDirectories(to.getParent());
+    try (Stream<Path> files = Files.walk(TEST_CLASSES)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(TEST_CLASSES.relativize(file)));
+      }
+    }
   }
 
   private static void rebrand(Path from, Path to) throws IOException {
