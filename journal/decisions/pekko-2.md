@@ -15,6 +15,7 @@ The agent refused Pekko 2. With the check lifted, 345 of 360 scenes held, and no
 ## Which modules
 
 We could test only the modules whose jars we had. Sharding's hooks fit its source by name, but every row above also fitted by name. So a JVM that loads a class of an untested module is a gap, as on Scala 3.
+Typed sharding's jar could be had, but cannot run without classic sharding's.
 `agent/on-jars` runs the tests on any folder of jars, for whoever has the rest.
 
 The scenarios cannot be rewritten from 1.7's class files, as they are for Akka, since Java's API has changed. They are compiled again, with one class, `Dialect`, in two versions.

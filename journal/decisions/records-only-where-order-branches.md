@@ -65,6 +65,21 @@ If the publication named `(writing)` instead, `accounts` would have about 3.0. I
 
 Without the asides that is 6 records a message, and both new formats would leave nearly 5. A flow of `bookings` has no chain of callbacks and no write.
 
+## A persist in one record
+
+[An experiment](../../experiments/a-persist-in-fewer-records/README.md) left each of a persist's two records out, with nothing in its place. That bounds what any format could gain.
+The monitors' side was not built. These are young JVMs of `accounts` on 2 quiet cores a node, in 4 rounds, with 95% intervals in percent.
+
+| | Copies | Records; bytes a message | Processor time | p50 | p99 |
+|---|---|---|---|---|---|
+| The product | 8 | 3.5; 39 | +8.2 (7.6 to 8.9) | +14.4 (12.7 to 16.1) | +14 (2 to 27) |
+| No `(writing)` | 4 | 2.5; 17 | +7.1 (6.2 to 7.9) | +13.0 (11.4 to 14.7) | +19 (4 to 37) |
+| No `(persisted)` | 4 | 2.5; 37 | +6.7 (5.9 to 7.5) | +11.1 (9.1 to 13.1) | +16 (-1 to 36) |
+| Neither | 4 | 1.5; 15 | +7.0 (6.2 to 7.8) | +13.1 (11.8 to 14.5) | +23 (7 to 41) |
+
+**With 57% fewer records, the agent still costs 7 of its 8 points.** We had expected the gains to add up, and they do not. The hooks around the write cost more than its records.
+Neither is in the product. The first needs a format in which a published record is changed, and its bytes would come back. The second backdates sends.
+
 ## The test
 
 `LeftOutIT` runs seeded programs of chained futures twice, once with nothing left out. They mix actors, threads, HTTP requests, asks and reads, and are the same each time, since one party runs at a time.

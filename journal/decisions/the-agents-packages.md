@@ -29,4 +29,6 @@ A search showed otherwise. It put each class below a core of at most 44, in it o
 | One package for all | Far more than the limit of 45 files |
 | Interfaces for all that a frame holds | Casts and virtual calls on each message's path |
 
+**What went wrong.** A constant was moved into `Noted`, which the JDK's futures are made to implement. It thereby showed among `CompletableFuture`'s public fields, and `FootprintIT` caught that.
+
 **The price** is that members which were private to a package are now public, and the core has room for only one more file.

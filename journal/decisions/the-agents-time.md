@@ -52,10 +52,24 @@ The discarded run had p99 +3.2 (-1.0 to 7.5) and p50 +5.3, on a plain p99 of 9.9
 
 One trace each of `bench/mirror footprint` gave 310 lines a message for `sharded`, 711 for `accounts` and 481 for `bookings`. Inlined hooks add at most 50, 97 and 122.
 
+### After the packages were untied
+
+At f9a96917e. `sharded`, aged, had processor time +4.4 (3.9 to 4.9), with 1.1% stolen. One trace each gave 242 lines a message for `sharded` and 481 for `bookings`, with at most 63 and 151 inlined.
+The moves changed no work on that path, so 242 against 310 shows how much traces differ. The trace of `accounts` passed the tool's limit of 4 million instructions.
+
+| Found while the manual's older figures were taken anew | |
+|---|---|
+| An ask adds 2,086 ns and 765 bytes, and in a second run 1,929 ns. 0.6.0 added 1,114 ns and 560 bytes | They were not run side by side, and we did not look for the cause |
+| A task in a long queue adds 880 ns and 2 kB, and in a second run 1,016 ns. 0.2.0 added 15 ns | Each of a root's tasks is now kept in an `IdentityBag`, which copies a leaf of up to 256 for each change. That cause is read from the code |
+| Races are 1.20 and 1.25 times as frequent. 0.2.0 had 1.09 and 1.12 | The host took 1.7% of the cores' time. The control with no agent was not repeated; it once gave 1.00 and 0.95. With no idle core, an older agent raised the races by 15 to 80% |
+| A first run of `sharded` gave p99 +24.9 (19.3 to 30.9), and is **discarded** | The agents seem to have found the rings that `agent-cost` had left on that machine. They kept offering them to a stand-in that did not know their nodes, at 3.7% of a core. Run `bench/mirror` first |
+
+The runs of Ditto and of the races are of ccd5a1958, before the moves. Ditto's first pair also ran beside those rings.
+
 ## What stands in the way
 
 - **The floor.** The process, the fields and the probe cost 1.8 points of processor time in `sharded` with no hook at all. An earlier agent with only stamps and raw records cost 2.3, and 2.4 of p50. That leaves under one point for all the rest, which costs about 3.
 - **Interpreting the plan was not the cost.** Generating it away gained nothing. What is left seems to be spread over some 300 lines in many hooks.
 - **In a burst** each point of processor time adds about 5 to p50, and the agent's process is about half of the points.
-- **Records.** `accounts` has 3.5 a message and Ditto had 7.0. Fewer need [new formats](records-only-where-order-branches.md), which were not built. Ditto was not measured again.
+- **Records.** `accounts` has 3.5 a message and Ditto 6.7. Fewer need new formats, and [leaving out both of a persist's records](records-only-where-order-branches.md#a-persist-in-one-record) gained only 1 point of 8.
 - **Precision.** Six young copies give p99 to about 20 points either way, so 3% cannot be shown with fewer than some hundreds.

@@ -59,6 +59,43 @@ The thread was removed. It had also made `HeapIT`'s `longQueue` fail at times, s
 | Run the probe later | The node would be judged before its hooks were known to work |
 | Keep woven classes on disk | The first start in a container has no such cache |
 
+### Where the start goes
+
+Side by side on a quiet machine, `bench/mirror start --runs 15` gave 0.7.0 +1.01 s (0.84 to 1.30) on 1.37 s, and 0.8.0 +1.18 s (0.93 to 1.59) on 1.47 s. So 0.8.0 is about 0.2 s slower, and the earlier 0.84 s was of a faster day.
+**The trial weave is that loss.** It weaves each hooked class of each of the framework's jars, used or not, and the benchmark's class path has them all.
+
+| Processor time in ms, the mean of 5 profiles on crowded cores | No agent | 0.7.0 | 0.8.0 | With two cuts |
+|---|---|---|---|---|
+| `premain`: the options, some 500 hooks' annotations, and weaving the JDK | | 250 | 305 | 297 |
+| Weaving, the JDK's part and the trial included | | 169 | 442 | 389 |
+| The probe's own thread | | 298 | 270 | 246 |
+| The keeper's thread, which lists the class path | | 185 | 258 | 277 |
+| The JVM's compilers | 1,252 | 2,846 | 3,197 | 3,170 |
+
+The two cuts are in the product. The probe's system had a class loader of its own, and so parsed all `reference.conf` files again. And the trial looked each class up twice, through all of the JDK's modules.
+**They save some 80 ms of processor time, and no wall time that we could show.**
+
+[Switches](../../experiments/parts-of-the-start/README.md) then changed one part at a time. These are added seconds, as medians of 9 starts in shuffled order, whose ranges are 0.25 to 0.75 s wide.
+
+| | 3 cores | 8 cores |
+|---|---|---|
+| Control: no agent again | +0.07 | -0.04 |
+| Before the two cuts | +1.39 | +1.02 |
+| With them | +1.37 | +1.01 |
+| The trial on two threads | +1.23 | +0.92 |
+| No trial | +1.08 | +0.81 |
+| No probe | +1.18 | +1.03 |
+| No wait for the rules | +1.28 | +1.01 |
+| None of those three | +1.00 | +0.60 |
+
+**What stands in the way.** With every check gone, the start is still 0.6 to 1.0 s longer. That is ASM and the hooks' annotations in a cold JVM, the compilers' work on them, and a second JVM on the same cores.
+Reaching 0.4 s would take classes that are woven before the start, which no JVM flag alone can give.
+
+| Not taken | Why |
+|---|---|
+| Two threads | 0.1 s, within the noise, for a second thread under a class loader's lock |
+| A trial for each jar, when its first class loads | It helps only with jars that are never used, and `agent-check` and the node could then disagree |
+
 ## The sender again
 
 A profile of a burst in `local` was flat: `Column.pack` 14%, yielding 9%, TLS 7%, emptying `WordTable` 7%, and counting leading zeros 6%, which the quick compiler does not turn into one instruction.
