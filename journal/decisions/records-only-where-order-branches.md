@@ -85,6 +85,7 @@ Neither is in the product. The first needs a format in which a published record 
 `LeftOutIT` runs seeded programs of chained futures twice, once with nothing left out. They mix actors, threads, HTTP requests, asks and reads, and are the same each time, since one party runs at a time.
 For each two events it compares whether one causes the other, and each least set of parties through which one comes before the other. That is all that any `through` can ask.
 Six planted faults, each a test in the agent that always says yes, are all caught.
+The sixth, `isEventless`, was later found only to make a hook fail. Once it no longer did, 3,400 random programs missed it, since none has a future that is born complete. So `ChainsApp` has one fixed program that catches it.
 
 It found two older faults, in the rule that a callback with only its set-up's past needs no record. Both depended on whether a thread had written a record in the last millisecond.
 

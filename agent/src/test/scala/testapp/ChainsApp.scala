@@ -41,6 +41,8 @@ object ChainsApp {
       val program = if (seed % 2 == 0) new JavaChains(shared, seed, request) else new ScalaChains(shared, seed, request)
       program.play()
     }
+    new JavaChains(shared, -1, request).playSilentCallbackOfACallback()
+    new ScalaChains(shared, -2, request).playSilentCallbackOfACallback()
     server.stop(0)
   }
 
@@ -55,6 +57,7 @@ object ChainsApp {
     private var notes = 0
 
     protected def promise(): (F, () => Unit)
+    protected def constant(): F
     protected def of(reply: Future[AnyRef]): F
     protected def map(future: F, callback: () => Unit): F
     protected def flatMap(future: F, callback: () => F): F
@@ -66,6 +69,16 @@ object ChainsApp {
       while (completions.nonEmpty || answers.nonEmpty)
         if (answers.nonEmpty && (completions.isEmpty || random.nextBoolean())) takeOne(answers)()
         else anyTurn { if (random.nextBoolean()) mark(); takeOne(completions)(); if (random.nextBoolean()) mark() }
+      (actors :+ sink).foreach(_ ! PoisonPill)
+    }
+
+    /** A thread's callback sends, and sets up one that adds nothing. No random program has been seen to do that. */
+    def playSilentCallbackOfACallback(): Unit = {
+      turn(run => Scene.startOutside(new Thread(() => run()))) {
+        mark()
+        map(constant(), () => { mark(); futures += map(constant(), () => ()) })
+      }
+      turn(actors.head ! Turn(_))(map(futures.last, () => mark()))
       (actors :+ sink).foreach(_ ! PoisonPill)
     }
 
@@ -122,6 +135,7 @@ object ChainsApp {
       extends Chains[CompletableFuture[AnyRef]](shared, seed, request) {
     private type F = CompletableFuture[AnyRef]
     protected def promise() = { val future = new F; (future, () => future.complete("")) }
+    protected def constant() = CompletableFuture.completedFuture[AnyRef]("")
     protected def of(reply: Future[AnyRef]) = { val future = new F; reply.foreach(future.complete)(ExecutionContext.parasitic); future }
     protected def map(future: F, callback: () => Unit) = future.thenApply[AnyRef] { _ => callback(); "" }
     protected def flatMap(future: F, callback: () => F) = future.thenCompose[AnyRef](_ => callback())
@@ -134,6 +148,7 @@ object ChainsApp {
     private type F = Future[AnyRef]
     private implicit val atOnce: ExecutionContext = ExecutionContext.parasitic
     protected def promise() = { val result = Promise[AnyRef](); (result.future, () => result.success("")) }
+    protected def constant() = Future.successful("")
     protected def of(reply: F) = reply
     protected def map(future: F, callback: () => Unit) = future.map { _ => callback(); "" }
     protected def flatMap(future: F, callback: () => F) = future.flatMap(_ => callback())
