@@ -57,6 +57,23 @@ The last three are within what one run can tell, and were not kept. With neither
 Rows can go to a file, but each key takes 48 bytes of heap, as do ended histories and living entities in part. One monitor must hold all five's, and had room for 4 million.
 So keys now get the heap that rows and batches no longer need: 14 million with a heap of 8 GB.
 
+`bench/try 1500000 400 180` then ran once more, as above.
+
+| What | Before | After | Target |
+|---|---|---|---|
+| Gaps in checking | None | None | None |
+| A minute of `capture-answered` | 11 s | 14 s | 60 s |
+| A minute of `paid-release` | 115 s | 40 s | 60 s |
+| `map` | 6 s | 8 s | |
+| `rules suggest` | 27 s | **38 s** | 30 s |
+| All 20 rules from the logs | 8,372 of 8,656, in 115 s | 8,659 of 8,659, in 109 s | All |
+| The same from the archives | 8,347 of 8,656, in 172 s | 8,659 of 8,659, in 110 s | All |
+
+Every rule's counts were the live ones too, with none unchecked. The same held at a tenth of the load and heap.
+
+**Suggestions now miss their target,** and we did not find out why. `map`, which did not change, was a third slower as well, so the machine may be part of it. But every trial now also writes its batches to disk, even if no search will want them, and joins are sought.
+Writing only for rules that look far is the first thing to try. Other work on the searches of step windows landed between the two runs, so not all of the gain for `paid-release` is the trial's.
+
 ## Wrong guesses
 
 - The engine judges triggers from before a rule's installation. So the time before the tried one runs under a plan with no triggers.
