@@ -232,7 +232,7 @@ public final class Causes {
     }
     Vertex parent = graph.find(cause, Walk.CAUSES, earliest);
     if (parent == null) {
-      whole &= !graph.isLost(cause, earliest);
+      whole &= !graph.isLost(cause, earliest) || Search.wasMadeBefore(cause, from, persisted);
     } else if (parent.clock >= earliest) {
       if (parent.hidesCausesFrom(visit.record)) {
         whole = false;

@@ -207,7 +207,7 @@ public final class Search {
   }
 
   /** A node's records have ids in their order, so this needs no question and no clock. */
-  private static boolean wasMadeBefore(long record, Vertex first, Persisted persisted) {
+  static boolean wasMadeBefore(long record, Vertex first, Persisted persisted) {
     return Stamp.isRecord(record)
         && Stamp.node(record) == first.node()
         && record < first.id
