@@ -23,7 +23,7 @@ class DeployTest {
 
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true"})
-  void stepsThatNoRecordLeadsToNeedNoClock(boolean stopsItsEntity, boolean hasLostRecords)
+  void stepsFedEarlierByTheTriggersNodeNeedNoClock(boolean stopsItsEntity, boolean hasLostRecords)
       throws RuleException {
     assertThat(asksAtExit(stopsItsEntity, hasLostRecords, false)).isFalse();
   }
