@@ -15,3 +15,4 @@ It does so only for missing records, since one that is at hand may show that a s
 
 `DeployTest` took a question as the sign that clocks are distrusted at an exit. But its truck's older steps were all fed by the trigger's node, with lower ids than the trigger. No hidden stop or loss can put those after it, so a feed rightly decides with no question.
 The test now feeds them from another node, and expects the same as before. The old scenes stay, and must ask nothing.
+Each case fails under a fault of its own: the first if every exit is distrusted, the second if a loss hides no fall in `Coverage.fallSince`, and the third without `exitMayHideStop`.
