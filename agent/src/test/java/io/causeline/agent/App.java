@@ -28,6 +28,10 @@ final class App implements AutoCloseable {
   private static final String OF_AN_EARLIER_TEST =
       "causeline: removing .*, since no agent that can ship it has come for 10 minutes\n";
 
+  /** On two cores the test's own monitor can be slow to answer. That loses no record. */
+  private static final String OF_A_SLOW_MONITOR =
+      "causeline: .* cannot use monitor .*: it does not answer.*\ncauseline: reached monitor .*\n";
+
   static final Path AGENT = Path.of("target", "causeline-agent.jar").toAbsolutePath();
   static final Path TEST_CLASSES = Path.of("target", "test-classes").toAbsolutePath();
 
@@ -192,7 +196,8 @@ final class App implements AutoCloseable {
     String said = Files.readString(errors);
     assertThat(process.exitValue()).as("a clean exit:%n%s", said).isZero();
     reader.join();
-    return new Result(List.copyOf(lines), said.replaceAll(OF_AN_EARLIER_TEST, ""));
+    return new Result(
+        List.copyOf(lines), said.replaceAll(OF_AN_EARLIER_TEST + "|" + OF_A_SLOW_MONITOR, ""));
   }
 
   /** A hang may not come again, so its report holds all that can be learned from outside. */
