@@ -50,9 +50,11 @@ class OrderIT {
           .as("the records of 2,000 callbacks, of which one sends")
           .filteredOn(entry -> entry.actorId().equals("silentLoop-looper"))
           .hasSizeBetween(3, 10);
+      // Scala 3 names a stage's nameless logic after the outermost class around it.
+      String ownStage = App.classPath().contains("pekko-actor_3") ? "ElementScenes" : "OneBehind";
       assertThat(records.of(RecordKind.ASIDE))
           .map(aside -> aside.shape() == null ? null : aside.shape().unfollowedStage())
-          .contains("OneBehind", "StatefulMapConcat", "a long run of elements");
+          .contains(ownStage, "StatefulMapConcat", "a long run of elements");
       index(records);
       Map<String, List<String[]>> byScenario =
           result.output().stream()

@@ -3,6 +3,7 @@ package io.causeline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.Transcript.Entry;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
@@ -127,7 +128,9 @@ class RandomOrderIT {
         return List.of();
       }
       assertThat(result.errors()).doesNotContain("causeline");
-      assertThat(records.losses()).isEmpty();
+      // With a hook missing, the probe has unknown pasts to record, perhaps before the rules come.
+      assertThat(records.losses())
+          .allMatch(loss -> !isWhole && loss.equals(LossCause.RAN_UNHEARD.text()));
       Map<String, List<String[]>> bySeed =
           result.output().stream()
               .filter(line -> line.matches("(PAST|STEPS|LINE)\t.*"))
