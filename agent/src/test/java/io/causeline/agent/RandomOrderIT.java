@@ -3,9 +3,9 @@ package io.causeline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.Transcript.Entry;
-import io.causeline.wire.LossCause;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.nio.file.Path;
