@@ -197,6 +197,26 @@ class TrafficStudiesTest {
   }
 
   /** The shipment asks the bank and customs at once. The mended one releases after both answers. */
+  @Test
+  void aRacesRuleLetsTheMendedFlowPassItsFork() {
+    scene.pass(ofSeconds(1));
+    Entity bank = scene.west.start("Bank", 0);
+    Entity dock = scene.east.start("Dock", 0);
+    for (int id = 1; id <= FLOWS; id++) {
+      Entity shipment = scene.east.start("Shipment", id);
+      Sent capture = shipment.receives(scene.fromOutside(new Book(id))).sends(new Capture(id));
+      Sent release = shipment.sends(new Release(id));
+      bank.receives(capture);
+      scene.pass(ofMillis(50));
+      dock.receives(release);
+      scene.pass(ofMillis(50));
+    }
+    scene.pass(ofSeconds(20));
+
+    assertThat(suggest("shipment").proposals().get(0).text())
+        .contains("Dock receives Release", "Bank receives Capture", "through Shipment(k)");
+  }
+
   private void playJoin(IntPredicate customsIsSlow, boolean isMended) {
     scene.pass(ofSeconds(1));
     Entity bank = scene.west.start("Bank", 0);

@@ -252,14 +252,20 @@ final class FlowTable {
       if (triggers[number] != 0 && others[number] != 0) {
         Flow flow = flows.get(number);
         int at = Long.numberOfTrailingZeros(triggers[number]);
-        long starts =
-            flow.get(at).after()
-                & (hasPaths
-                    ? others[number]
-                    : flow.get(Long.numberOfTrailingZeros(others[number])).after());
+        Flow.Event other = flow.get(Flow.first(others[number]));
+        long starts = flow.get(at).after() & (hasPaths ? others[number] : other.after());
         if (starts != 0) {
           int seen = ++paths;
-          for (Stop stop : flow.stopsBetween(Flow.last(starts), at, usual)) {
+          Set<Stop> stops = new HashSet<>(flow.stopsBetween(Flow.last(starts), at, usual));
+          // A fork is neither of the rule's two events, so its actor must be named too.
+          Flow.Event start = flow.get(Flow.last(starts));
+          if (!hasPaths
+              && start.stop() != null
+              && start.actor() != other.actor()
+              && start.actor() != flow.get(at).actor()) {
+            stops.add(start.stop());
+          }
+          for (Stop stop : stops) {
             if (needed.merge(stop, 1, Integer::sum) * 10 > seen) {
               usual.add(stop);
             }
