@@ -75,6 +75,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Finding an actor gone](decisions/finding-an-actor-gone.md)
 - [Costs that go by the clock](decisions/fixed-costs.md)
 - [A fleet's day in ten minutes](decisions/fleet-day.md)
+- [Floods of true violations](decisions/floods-of-true-violations.md)
 - [Correct flows need no search](decisions/flows-with-no-search.md)
 - [What the framework sends in answer](decisions/framework-answers.md)
 - [Free names: wildcards, and ends that the agent has forgotten](decisions/free-names.md)
@@ -137,6 +138,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Pekko 2](decisions/pekko-2.md)
 - [A `persists` causes what its own callback does](decisions/persists-is-a-cause.md)
 - [Plain triggers, and the end of the agendas](decisions/plain-triggers.md)
+- [The brief's own runs, repeated](decisions/proof-runs-repeated.md)
 - [The brief's own runs, with the queue](decisions/proof-runs.md)
 - [Quick elections](decisions/quick-elections.md)
 - [The quick visit](decisions/quick-visit.md)
@@ -182,6 +184,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Monitors that are starved of processor time](decisions/starved-monitors.md)
 - [Where open matches live](decisions/state-in-memory.md)
 - [Recorded limits of gaps, counts and assumptions](decisions/statements-that-stand.md)
+- [Counting steps where a clock may have fallen](decisions/steps-where-clocks-may-fall.md)
 - [Suggesting rules from traffic](decisions/suggesting-rules.md)
 - [Suspects beside a lost machine](decisions/suspects.md)
 - [How monitors cover for each other](decisions/takeover-and-repair.md)
@@ -225,8 +228,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
 - [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
 - [What the surges measured](decisions/what-the-surges-measured.md)
+- [What users could not write](decisions/what-users-could-not-write.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
 - [A group says which deploy brought it (page-50)](decisions/which-deploy-brought-it.md)
+- [Who goes first after a takeover](decisions/who-goes-first.md)
 - [Whole paths: ends below a wildcard, and in an earlier JVM](decisions/whole-paths.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
 - [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
@@ -443,6 +448,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The page contradicted its chains (page-45, -46, -48, -51 to -53, user-7)](bugs/clients/page-contradicts-its-chains.md)
 - [tell-7b, history-1d and connectors-17b: what three fixes left, and two doubts that were none](bugs/clients/rows-that-stay-open.md)
 - [seed-160400000203: a takeover with no checkpoint counts a moment twice](bugs/clients/seed-160400000203-counted-twice.md)
+- [Four faults of `web`, `monitors init` and `size`](bugs/clients/small-faults-of-web-init-and-size.md)
 - [tell-2: the page behind `causeline web` stayed with a removed monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md)
 - [tell-8: followers of a monitor that was given a vote skipped reports](bugs/clients/tell-8-feed-skips-at-a-new-vote.md)
 
@@ -455,6 +461,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An answer that is as slow as a freeze was long hides it (ebb-1)](bugs/clocks/ebb-1-answer-as-slow-as-the-freeze.md)
 - [A leader that is frozen briefly sets the cluster's time back (gale-2)](bugs/clocks/gale-2-frozen-leader-sets-time-back.md)
 - [neap-3: a story omitted events just after a long freeze](bugs/clocks/neap-3-story-after-a-long-freeze.md)
+- [Stamps of a wrong clock made old news of new messages](bugs/clocks/news-from-a-wrong-clock.md)
 - [ops-5: `status` advised a restart that no longer reset cluster time](bugs/clocks/ops-5-advice-on-cluster-time.md)
 - [A growing clock error made sequence rules pass over events (record-1)](bugs/clocks/record-1-growing-clock-error.md)
 - [A fast clock pushed a healthy node's clock ahead (record-3)](bugs/clocks/record-3-pushed-clock.md)
@@ -537,6 +544,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
 - [chaos-5: late checking wiped the counts of clauses that had ended](bugs/gaps/chaos-5-late-check-drops-counts.md)
 - [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
+- [A monitor's `checkedThrough` went back](bugs/gaps/checked-through-went-back.md)
 - [chore-6: the witness's wait ran on through an outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md)
 - [One violation had neither a report nor a gap, under three lost machines (open)](bugs/gaps/churn-missed-one.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
@@ -552,6 +560,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
 - [A late joiner puts an edited rule's whole past under a gap (gale-4)](bugs/gaps/gale-4-late-joiner-after-a-restart.md)
 - [A slice that was given up for a question left a gap with the wrong reason](bugs/gaps/given-up-slice-in-a-search.md)
+- [Old records that a late pass could not read put healthy time in doubt](bugs/gaps/gone-and-unread.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
 - [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
@@ -578,7 +587,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A short silence was never checked, since its copy expired with a long one's (ordeal-3)](bugs/gaps/ordeal-3-copy-expires-with-another.md)
 - [A short silence expires with a long one, and is never checked late (ordeal-3)](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md)
 - [A suspect is cleared while its match is open (ordeal-4)](bugs/gaps/ordeal-4-open-match-is-cleared.md)
-- [The overdue gap can take in time that had read as healthy (open)](bugs/gaps/overdue-gap-takes-in-healthy-time.md)
+- [The overdue gap took in time that had read as healthy](bugs/gaps/overdue-gap-takes-in-healthy-time.md)
 - [page-38: a story from the archive had losses that were none](bugs/gaps/page-38-archived-silence.md)
 - [Triggers stayed unchecked after a paused node had returned](bugs/gaps/paused-node-stays-unchecked.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
@@ -595,6 +604,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
 - [A correct flow's suspect stayed, if the late pass was there first](bugs/gaps/suspect-behind-the-late-pass.md)
 - [tally-2: a gap stayed open for good for a peer that has the agent](bugs/gaps/tally-2-monitored-peer-left-behind.md)
+- [The gap of an unread join named other services' rules](bugs/gaps/unread-join-named-every-rule.md)
 - [An unrelated node's death left triggers unchecked beside crossings (unrelated-rare)](bugs/gaps/unrelated-rare.md)
 - [The roster was taken for all of history](bugs/gaps/upkeep-2-forgotten-nodes.md)
 - [Retention deleted a new gap at once](bugs/gaps/upkeep-4-gap-expires-unseen.md)
@@ -671,6 +681,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A report left out that it assumed no outside order](bugs/order/K6a-assumption-left-out.md)
 - [The assumption of a single incarnation is withdrawn](bugs/order/K6a-single-incarnation.md)
 - [K6b: a report that assumes `history` or `no outside order` can be false](bugs/order/K6b-what-a-report-takes-on-trust.md)
+- [A report's chain spoiled another rule's walk of causes](bugs/order/a-chain-spoiled-a-walk-of-causes.md)
 - [A report names no assumption if unrecorded order enters in mid-flow (admitted-3)](bugs/order/admitted-3-order-in-mid-flow.md)
 - [The property test's rarest faults](bugs/order/last-wrong-answers.md)
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
@@ -693,6 +704,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K17 and K19: which is a defect, and which is capacity](bugs/overload/K19-defect-or-capacity.md)
 - [K19: the slower checking was, the more rarely the open gap narrowed](bugs/overload/K19-open-gap-narrowed-too-rarely.md)
 - [K3: counts were off by a few under overload](bugs/overload/K3-counts-under-overload.md)
+- [A backlog was taken for a flood](bugs/overload/backlog-taken-for-a-flood.md)
 - [blame-1, blame-3: harmless work was given up after two kills](bugs/overload/blame-1-harmless-work-given-up.md)
 - [Two kills or pauses give up a harmless slice (blame-1)](bugs/overload/blame-1-two-kills-give-up-a-slice.md)
 - [Two restarts have a harmless story refused for an hour (blame-3)](bugs/overload/blame-3-two-restarts-refuse-a-story.md)
@@ -701,6 +713,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
 - [Hangs, leaks and late answers that were on record](bugs/overload/hangs-and-late-answers.md)
 - [`checkedThrough` grows old while no node runs (idle-lag)](bugs/overload/idle-lag.md)
+- [A late pass that ran out of room cost the present its matches](bugs/overload/late-pass-out-of-room.md)
 - [press-3: beside rules with many literals, each edit stopped all checking](bugs/overload/lists-of-literals.md)
 - [guest-1: one actor's retry loop ran a monitor out of heap](bugs/overload/loop-on-one-key.md)
 - [Searches that each fitted the heap did not fit it together](bugs/overload/many-searches-at-once.md)
@@ -805,6 +818,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A story shows one of an event's several races (shelf-2)](bugs/rules/shelf-2-story-shows-one-race-of-several.md)
 - [Steps after an early read](bugs/rules/steps-after-an-early-read.md)
 - [A story lacked the report of a rule that had ended](bugs/rules/story-lacks-an-ended-rules-report.md)
+- [A suggested rule still reported the mended flow (fixed)](bugs/rules/suggested-rule-reported-the-mend.md)
 - [tell-11: `expect ... with (o: null)` failed though the report was there](bugs/rules/tell-11-null-in-a-rule-test.md)
 - [Many switches stopped all checking, with no gap (tools-2)](bugs/rules/tools-2-many-switches.md)
 - [`caused by` took an unreadable element for a non-match (judge-3)](bugs/rules/unreadable-element-of-a-cause.md)
@@ -890,6 +904,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Edits of the rules made a monitor forget the journals' writes (anew-1)](bugs/stores/anew-1-edits-forget-writes.md)
 - [Two stores were taken for one (order-1)](bugs/stores/order-1-two-stores.md)
 - [A snapshot was not ordered after its save, and two stores of one sort were taken for one (order-2)](bugs/stores/order-2-snapshots-and-stores.md)
+- [What a store's plugin told the application did not follow the writer (plugin-loses-the-writer)](bugs/stores/plugin-loses-the-writer.md)
 - [A monitor that had been away missed a writer with no agent (shift-1)](bugs/stores/shift-1-absence-forgets-writes.md)
 - [After time was put aside, gaps blamed a JVM that did not exist (shift-5)](bugs/stores/shift-5-skip-blames-another-jvm.md)
 - [One old recovery left a concurrency rule unchecked for good (strain-5)](bugs/stores/strain-5-old-journal-doubts-races.md)
@@ -901,9 +916,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The simulation timed a backlog's drain before the backlog had come (K19-600630)](bugs/tests/K19-600630-drain-before-the-backlog.md)
 - [K20: `RollingIT` waited for ever](bugs/tests/K20-stall-in-a-test.md)
 - [K23: tests were left out of CI](bugs/tests/K23-tests-left-out.md)
+- [The audit took gaps under the overdue gap for late ones (fixed)](bugs/tests/audit-and-gaps-under-the-overdue-gap.md)
 - [The audit's `flood` could give no verdict](bugs/tests/audit-flood-never-ended.md)
 - [Checks that agreed with a wrong engine](bugs/tests/checks-that-agreed.md)
 - [Checks of 0.8.0 that allow more than their reason needs (open)](bugs/tests/checks-that-allow-more-than-their-reason.md)
+- [Four checks that only the matrix runs had gone stale](bugs/tests/checks-that-only-the-matrix-runs.md)
 - [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
 - [CI did not run Error Prone on most modules](bugs/tests/ci-skipped-error-prone.md)
 - ["Each rule has a report" also read the periods](bugs/tests/each-rule-reported-read-the-periods.md)
@@ -913,6 +930,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [`verify` let one early gap excuse every later delay](bugs/tests/open-gap-excuses-all-delays.md)
 - [A renewal's test resumed TLS sessions](bugs/tests/renewal-resumed-a-session.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
+- [The simulator's stamps gave false reports (fixed)](bugs/tests/simulator-passed-undated-stamps.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
 - [Every tape began with five seconds of gaps](bugs/tests/tapes-began-with-unknown-classes.md)
 - [The checks of an upgrade from 0.7.0](bugs/tests/upgrade-checks-from-0.7.0.md)
@@ -932,6 +950,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
 - [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
 - [Switching on a rule that 0.1.0 stored put its whole past under a gap (tools-4)](bugs/upgrades/tools-4-old-rule-switched-on.md)
+- [A trial on an archive of 0.7.0 overlooked a declared loss](bugs/upgrades/trial-on-an-old-archive.md)
 - [vault-2: unused declaration ends a mute](bugs/upgrades/vault-2-unused-declaration-ends-a-mute.md)
 
 ## Ids
@@ -1209,6 +1228,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `gone-8` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `gone-9` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `gone-10` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `gone-and-unread` | [gone-and-unread](bugs/gaps/gone-and-unread.md) |
 | `guava-all` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
 | `guava-sequencer` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
 | `guest-1` | [loop-on-one-key](bugs/overload/loop-on-one-key.md) |
@@ -1537,6 +1557,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `pipeline-with-no-join-is-unchecked` | [joins-through-shared-state](decisions/joins-through-shared-state.md) |
+| `plugin-loses-the-writer` | [plugin-loses-the-writer](bugs/stores/plugin-loses-the-writer.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
 | `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |
@@ -1695,6 +1716,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `stress-2` | [stress-2-agents-lock-each-other-out](bugs/agent/stress-2-agents-lock-each-other-out.md) |
 | `stress-3` | [stress-3-costly-rule](bugs/overload/stress-3-costly-rule.md) |
 | `stress-4` | [stress-4-newest-batches-dropped](bugs/overload/stress-4-newest-batches-dropped.md) |
+| `strict-other-service` | [what-users-could-not-write](decisions/what-users-could-not-write.md) |
 | `tally-1` | [tally-1-late-writes-missed](bugs/stores/tally-1-late-writes-missed.md) |
 | `tally-2` | [tally-2-monitored-peer-left-behind](bugs/gaps/tally-2-monitored-peer-left-behind.md) |
 | `teams` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
