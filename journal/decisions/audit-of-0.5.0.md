@@ -120,7 +120,7 @@ The other scenarios last ran on release 0.2.0, at commit 0727cba5 on a machine o
 | `bad-requests` | Bad input, and calls with a lesser credential \* | Passes | 383 of 383 | None | 0.9 s |
 
 In `triple-burst` no capacity could be measured: the one core was overloaded from the start, and judged 24,000 messages a second. The monitors kept their shares, and `checkedThrough` stayed within 10 s.
-`tenfold-burst` begins the same way, and was not run again. [On two cores](../../docs/performance.md#overload) such a burst is checked late in full.
+`tenfold-burst` begins the same way, and was not run again. [On two cores](earlier-measurements.md#overload-in-020) such a burst is checked late in full.
 The three burst scenarios now play a tape at two, three and ten times the measured capacity. Their rows are from before that.
 Only `triple-burst` has run since, on a busy host and with a guessed capacity. The one core was again overloaded from the start, and no answer was late.
 

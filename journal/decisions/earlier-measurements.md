@@ -237,3 +237,39 @@ It held 66 to 80 MB of its own, of which 32 MB is the spool; its young heap is n
 | 5; 1 GB | 50,000; 20; 4103 | 2.2, half of it the compilers' | 19% of the triggers were under a gap, and were checked late. All 155 violations were reported, 122 of them within 10 s |
 
 The last run is not in the manual. We take its gaps for the crowded cores, on which the monitors never got warm, and did not repeat it on quiet ones.
+
+## From the manual of earlier builds
+
+| Kind; build; seed | Hops: median; p99 | Messages a monitor core-second | Triggers under a gap | Violations reported in time |
+|---|---|---|---|---|
+| `fast`; debb4629; 7101 | 6; 222 ms | **341,000** | None | All 3,472 |
+| `slow`; debb4629; 7102 | 200; 447 ms | 207,000 | 0.0003% | All 3,568 |
+| `entrances`; 0.7.0; 6103 | 2; 46 ms | 116,000 | 7% | 3,268 of 4,064 |
+
+| Load | Command | Cores | Result |
+|---|---|---|---|
+| A hundred distinct rules (before 0.8.0) | `bench/monitors`, with `--rules` [`teams.rules`](../../lab/README.md#the-simulator) | 32 | A message costs 2.2 times as much as under the 20 rules |
+| A hot key, and no key (0.2.0) | `lab/check hot-keys` | 8 | All 556 violations were reported within 0.7 s |
+
+In 0.6.0, at 1.5 million messages a second, a story of two minutes took 0.3 to 1.8 s, and one from 225 million archived messages 6.7 s (`bench/trace 1500000 400 150`, one run on an idle machine). Voters now read two at a time, which can take three times as long.
+
+### Overload in 0.2.0
+
+```
+./causeline sim --rate 60000 --bug-rate 0.002 --seconds 90 --burst 12 --burst-start 35 --burst-seconds 30
+```
+
+In this one run of 0.2.0, five monitors with TLS shared two cores, after 25 s on six, and the burst was nearly three times their best rate.
+Each of the 1,465 violations had a report or a gap within 8.9 s, and all were reports about 70 s after the burst.
+**During it the monitors judged half of their best rate of triggers, where 80% is wanted.** With heaps of 256 or 384 MB, a sixfold burst left 77 to 91% of the triggers under a gap,
+and three runs of ten had answers of up to 11.4 s.
+
+### The matcher and Flink
+
+| `bench/run` | Load | Result |
+|---|---|---|
+| `matcher` (0.2.0) | 125,000 shipments a second, with a million open matches and events up to 200 ms late | 786,000 to 830,000 events a core-second in three runs |
+
+A hand-written Flink `KeyedProcessFunction`, with no shuffle or serialization, took turns with `matcher` and did 1,987,000 to 2,282,000. It is not in this repository.
+So **Causeline runs at 0.36 to 0.40 times Flink's speed, where twice was the target.** That function compares three timestamps.
+Causeline also decodes and links records, proves each order, builds chains and interprets the rule.

@@ -1,7 +1,7 @@
 # The matcher against hand-written Flink
 
 The target was twice the speed of a hand-written Flink function with no shuffle. It is missed by a factor of over five. The
-current figures and their method are in [performance](../../docs/performance.md#the-engine-alone).
+last figures and their method are among [the earlier measurements](earlier-measurements.md#the-matcher-and-flink).
 
 All figures here are rule-relevant events a core-second from `bench/run matcher`, on a machine that other work kept
 overloaded. Flink ran at 1.9 to 2.6 million there, about twice the 1.18 million from which the target was set.

@@ -138,3 +138,49 @@ Each used 0.39 cores for computing, 0.11 for sending and 0.04 for the disk. It w
 
 So a slice took 268 ms of processor time, or 4.8 times the limit. The run [after the fixed costs](#after-the-fixed-costs) took 241, on another machine. The two builds never took turns, so we cannot say whether later changes cost something.
 Monitors sent each other 74 bytes for a message, and wrote 109.
+
+## The final build
+
+4079746c, on one quiet virtual machine of 32 cores, one run each. `PHASES=1 bench/monitors 1500000 400 75 --seed 9601` had 206 slices, all 4,054 violations in time, and no gap.
+
+| Phase ends, in ms | Half | 90% | Last | Last, in the worst 1% |
+|---|---|---|---|---|
+| The pieces have arrived | 197 | 231 | 233 | 411 |
+| They are stored thrice | 210 | 247 | 255 | 428 |
+| The ledger has passed the slice | 203 | 207 | 207 | 404 |
+| It is sealed; linked; its cells are sent | | | 262; 321; 398 | 433; 493; 573 |
+| Every partition has taken it | 566 | 573 | 573 | 742 |
+| It is judged | 812 | 1,011 | 1,207 | 1,566 |
+| Its coverage is stored and read | 1,377 | 1,382 | 1,382 | 1,795 |
+
+The typical report was acknowledged after 1,078 ms, and the slowest 1% after 1,706. No monitor was the last in over 39% of the slices, and the one long tail is still judging's.
+Each used 0.41 cores for computing, 0.11 for sending and 0.09 for the disk. It waited 0.24 for a core, and hardly at all for the disk.
+
+These are ns a message. The last four columns are `bench/monitors` with `teams.rules`, and [the real load](../../docs/performance.md#the-real-load). Their threads are grouped by name, so storing checkpoints counts with the log.
+
+| Threads | Limit | Reference | 100 rules | `fast` | `journal` | `entrances` |
+|---|---|---|---|---|---|---|
+| Judging | 65 | 437 | 1,002 | 600 | 775 | 818 |
+| Linking and answers | 90 | 471 | 994 | 754 | 1,136 | 1,185 |
+| Between monitors | 95 | 243 | 458 | 346 | 447 | 467 |
+| Agents | 45 | 112 | 113 | 141 | 166 | 173 |
+| The archive | 20 | 130 | 110 | 134 | 221 | 179 |
+| The log, and storing checkpoints | 55 | 181 | 205 | 172 | 126 | 127 |
+| The ledger, the API and the lookout | 0 | 192 | 196 | 195 | 169 | 205 |
+| The compilers | 0 | 207 | 149 | 116 | 145 | 159 |
+| The collector | 0 | 24 | 139 | 32 | 55 | 57 |
+| **All** | **370** | **1,998** | **3,376** | **2,490** | **3,244** | **3,373** |
+| Records a message | 1.43 | | | 2.44 | 4.68 | 3.03 |
+| Questions in 1,000 messages | | | | 0.6 | 1.9 | 2.8 |
+
+So a slice of the reference load took 300 ms of processor time, or 5.4 times the limit. That is 12% more than the last run above. Judging and linking are the same within 1%, and the kernel's part rose from 177 to 420 ns.
+We take that for this machine's untouched memory, which [makes writing costly](file-cache.md). The two builds did not take turns, so it is not shown.
+
+Real traffic cost 1.25 times the simulator's, where 1.3 is allowed, and a hundred rules 1.7 times twenty, where 1.5 is wanted. `slow`, `starved` and the real burst were not run on this build.
+`journal` failed, with 66 gaps for a JVM that may share the journal unmonitored. We did not trace them.
+
+**What stands in the way of a million,** which is 1,000 ns:
+
+- Work that is not for any message takes 400 ns: the ledger and the compilers. Moving and storing bytes takes 670. Those alone are over the goal, with no linking or judging.
+- Linking and judging take 910 ns, or six times their limit. Questions are no longer the cause, at under 3 in 1,000 messages. Real traffic costs more to link, since it has more records and text ids.
+- No stage has over a quarter of the time, so no single change can gain much.
