@@ -29,9 +29,9 @@ Shares were changing all that time, and the burst below has the rest of the expl
 |---|---|---|---|
 | Simulators' machines | 15, of which 11 were over 70% busy | 30, of which 14 were | 23, of which 3 were. The hosts withheld little, and their processors were older |
 | The load | Pieces came up to 4.5 s late | It fell 48 s behind | It fell 36 s behind |
-| Violations, where 17,000 are planted | 146,893 | Not verified | Not verified |
-| False, missed or late | None | | |
-| Reported within 10 s | 2.8%: all before the burst, 57% in its first 10 s, and none afterwards | | |
+| Violations, where 17,000 are planted | 146,893 | Not verified | 5.9 million |
+| False, missed or late | None | | None |
+| Reported within 10 s | 2.8%: all before the burst, 57% in its first 10 s, and none afterwards | | 0.07%: all before the burst, and 3% in its first 10 s |
 
 **None is the run that was asked for,** since no set of machines held the load. The further violations are deadlines that the starved simulators truly broke.
 More machines did not help, so we take the limit for one thread that has a busy actor. [The first run](proof-runs.md#the-burst-at-debb4629), with 48%, stays the only one that held its rate.
