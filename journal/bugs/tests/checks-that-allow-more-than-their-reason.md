@@ -72,7 +72,7 @@ It was by someone who made none of these changes. None of them is weaker than wh
 | plain-change-delayed-in-network.py | Stricter. It sends the old request and one with a basis, and the second's later change installs the text that is there already. As before, it would pass if the held request were malformed |
 | `eachRuleReported` in `lab/check` | As strict. It reads only the rules' own objects, since `periods` has a `reported` too. If it found none, `awk` would fail the run |
 
-The same reader judged the tests that changed from ccd5a195 to 20aa65e5. One is weaker in part:
+The same reader judged the tests that changed from ccd5a195 to a41ee071. One is weaker in part:
 
 | Where | Verdict |
 |---|---|
@@ -80,5 +80,6 @@ The same reader judged the tests that changed from ccd5a195 to 20aa65e5. One is 
 | The excuse for scopes, the simulation's `BACKLOG`, `RecorderTest`, `OrderIT`, `NotesIT`, `Plant.java` | Stricter |
 | `LateWithLittleRoomTest` | As strict. It has the secret now, and one case has less heap. Its assertions are the same, and show that some copies but not all were given up |
 | `SlowRoundsTest` | As strict. Both sides of the new threshold are tested, and lie closer together |
+| `DeployTest` | As strict. It has the same three expectations, in a scene that ids cannot decide |
 | The simulation's `Oracle.shown` | As strict as the promise. Only a stored gap that leaves that violation unchecked excuses it |
 | The finds idiom-1c, join-loses-its-first-source and load-1, and the finds' long form of the basis | As strict. The first two wait for sends that they count. The third lets stand only an overdue gap that was there before the edit, unchanged |
