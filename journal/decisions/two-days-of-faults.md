@@ -25,6 +25,7 @@ The checker's tests plant one fault at a time in a record, and expect exactly on
 | `losses-stay-in-their-service` | The gap of a JVM that joined while checking was behind named other services' rules | Fixed |
 | `restored` | [False reports, by the simulator's fault](../bugs/tests/simulator-passed-undated-stamps.md) | Fixed |
 | `restored` | Late checking rewrites a gap for every few key ranges, and each time moves it to the feed's end. Readers of `changes` stayed behind for 30 s. The recorder first saw some gaps 27 s after their triggers, which the watcher had seen within 3 s. The watcher saw one after 13.7 s, and it is not known when that was stored | Open, under noted-52 |
+| `unrelated-killed` | It passed before checking waited for late nodes. Now the wait for any silent node puts all rules under the overdue gap. The scenario is left as it was | Open, as K17-unrelated-killed |
 | Reading | A search trusted news beside a node with a wrong clock, which gave a false race. `StaleNewsTest` shows it | Fixed |
 | Its own runs | [Two faults of the audit](../bugs/tests/audit-and-gaps-under-the-overdue-gap.md) | Fixed |
 
@@ -39,3 +40,4 @@ A revocation ended an open stream, and held on an old disk, on an empty one and 
 
 With the load average over 200 and 40% of the machine withheld by its host, no scenario got as far as its load in seven tries.
 On five cores of their own, six cold JVMs at 150,000 messages a second fall 8 s behind before any fault, so the scenarios that allow no gap fail on that alone.
+On eight they still give a few gaps in their first seconds. Each of those runs began while the one before was being verified, to save time, and that may have cost them their pass.
