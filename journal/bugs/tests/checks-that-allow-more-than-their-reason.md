@@ -83,3 +83,12 @@ The same reader judged the tests that changed from ccd5a195 to a41ee071. One is 
 | `DeployTest` | As strict. It has the same three expectations, in a scene that ids cannot decide |
 | The simulation's `Oracle.shown` | As strict as the promise. Only a stored gap that leaves that violation unchecked excuses it |
 | The finds idiom-1c, join-loses-its-first-source and load-1, and the finds' long form of the basis | As strict. The first two wait for sends that they count. The third lets stand only an overdue gap that was there before the edit, unchanged |
+
+Of the agent's tests that changed after that, one is weaker too:
+
+| Where | Verdict |
+|---|---|
+| `App` | It hides a slow monitor's pair of notices in every test, where one test on two cores had the reason. An agent that gives up a healthy monitor and reconnects would pass. Open |
+| `RandomOrderIT`, `OrderIT`, `ChainsApp` | As strict for the whole agent. Only one with a hook removed may have the loss of an unheard run |
+
+The audit's own `was_overdue` has been read only by its author.
