@@ -123,6 +123,23 @@ A takeover adds a visit of every restored row, about 1.4 core-seconds, and [old 
 
 The cold start of `restart` had 45% in time, and had not caught up after 45 s. An earlier run on another host, with checking still lowered when far behind, caught up in 35 s. So the usual priority may cost a cold monitor its optimiser's time. The two were not run side by side.
 
+## The last build
+
+At fc6b398f1, four side by side on 32 cores, and all verified. The loads are shares of the second look's 990,000, since `capacity` was not run again. No monitor had the cache of `warm-up`.
+There was time for only eight runs. In the four marked \*, the host withheld 187 core-seconds in 331 s. In the others it withheld 2.
+
+| Script | Seed 31 | Seed 32 | Target |
+|---|---|---|---|
+| `late-nodes` | **100%, and nothing under a gap** \* | | 99% |
+| `two-killed`, steady | 17.8% \* | 87.4% | 99% |
+| `two-killed` | 55.3% | | 99% |
+| `half-speed` | 72.9% | 81.7% | 99% |
+| `goodput` | 38.4%; the last report 34 s after the burst \* | | 50%; 40 s |
+| `restart` | Late until the run's end, 60 s on. The cold start had 99.7% in time \* | | 10 s |
+
+**Only `late-nodes` meets its target.** No answer was false or missed. Outside `restart`, every violation got its report, and a report or a gap within 8.9 s.
+In `restart`, 349 of 1,843 violations had neither within 10 s, and 5 had no report by the end. The other compile thresholds were not tried again.
+
 ## Who goes first
 
 The two patches of that look have [an entry of their own](who-goes-first.md).

@@ -11,7 +11,7 @@ After a takeover, a monitor has its own partitions at the present, and the dead 
 | A short turn for the answers between two long ones (`experiments/who-goes-first`) | 44 to 46% in `goodput`. The median delay in the burst's first 10 s fell by 0.5 to 0.8 s, and the backlog drained 2 s later. That is within the noise, so it was left out |
 
 Those are single runs, from [the second look at the surges](what-the-surges-measured.md#the-second-look).
-They were not repeated on the build that has it.
+[The last build](what-the-surges-measured.md#the-last-build) gave 18 and 87%, so no such difference is proved.
 A monitor with as many threads as partitions takes them all in each turn, so none of this concerns it.
 
 ## What it brought to light
