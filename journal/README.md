@@ -68,6 +68,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An element's causes in a stream](decisions/elements-in-streams.md)
 - [Only one who has accounted for a node's records may end it](decisions/ending-dead-nodes.md)
 - [The causes of a stream's end](decisions/ends-of-streams.md)
+- [Running every find of the application's side](decisions/every-find-application.md)
+- [Running the finds of the monitors' side on 0.8.0](decisions/every-find-monitors.md)
 - [Fault tests from the outside](decisions/fault-tests.md)
 - [Faults on the new data path](decisions/faults-on-the-new-data-path.md)
 - [A fiber is a chain of callbacks (effects)](decisions/fibers-are-chains-of-callbacks.md)
@@ -88,6 +90,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What a sleeping or waiting key misses](decisions/keys-that-wait.md)
 - [A killed container loses only what it owed](decisions/killed-containers.md)
 - [Kubernetes as a witness](decisions/kubernetes-witness.md)
+- [The last checks of 0.8.0](decisions/last-checks.md)
 - [A loss that lasts, and a clock that is far out](decisions/lasting-losses.md)
 - [A leaner linker](decisions/leaner-linker.md)
 - [Appends have a thread of their own](decisions/ledger-append-thread.md)
@@ -213,6 +216,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [From a report to its trace](decisions/trace-ids.md)
 - [The story of a key](decisions/trace.md)
 - [Trying a rule on recorded traffic](decisions/trying-a-rule.md)
+- [Checking a team's commands while things fail](decisions/two-days-of-faults.md)
 - [Typed losses](decisions/typed-losses.md)
 - [Actors whose id is unknown](decisions/unknown-ids.md)
 - [Verifying a large run in five minutes](decisions/verifying-in-five-minutes.md)
@@ -1034,10 +1038,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `agent-19` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
 | `all-empty` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md) |
-| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [losses-with-no-fix](decisions/losses-with-no-fix.md), [what-cannot-be-known](decisions/what-cannot-be-known.md) |
+| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [every-find-monitors](decisions/every-find-monitors.md), [losses-with-no-fix](decisions/losses-with-no-fix.md), [what-cannot-be-known](decisions/what-cannot-be-known.md) |
 | `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
-| `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `api-1` | [api-1-mute-passes-to-another-clause](bugs/alerts/api-1-mute-passes-to-another-clause.md) |
 | `api-2` | [accepted-set-did-not-compile](bugs/rules/accepted-set-did-not-compile.md) |
 | `api-3` | [api-3-story-after-a-layout-edit](bugs/rules/api-3-story-after-a-layout-edit.md) |
@@ -1075,6 +1079,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [audit-of-0.5.0](decisions/audit-of-0.5.0.md) |
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
+| `author-edges` | [every-find-application](decisions/every-find-application.md) |
 | `blame-1` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
 | `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
 | `blame-3` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
@@ -1091,7 +1096,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `bridge-10` | [bridge-10-interceptor-read-the-batch](bugs/services/bridge-10-interceptor-read-the-batch.md) |
 | `bridge-11` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-12` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
-| `bridge-13` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-13` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [every-find-application](decisions/every-find-application.md) |
 | `bridge-14` | [bridge-14-records-by-a-queue](bugs/services/bridge-14-records-by-a-queue.md) |
 | `bridge-15` | [bridge-15-linked-response](bugs/services/bridge-15-linked-response.md) |
 | `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
@@ -1101,6 +1106,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `brogue-2` | [brogue-2-grown-routee-under-through](bugs/actors/brogue-2-grown-routee-under-through.md) |
 | `builder-actor-misnamed` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
 | `builder-entity-unrecorded` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
+| `busy-sends-have-no-line` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `cellar-1` | [cellar-1-renewal-that-cannot-work](bugs/security/cellar-1-renewal-that-cannot-work.md) |
 | `cellar-2` | [cellar-2-renewal-read-once](bugs/security/cellar-2-renewal-read-once.md) |
 | `cellar-3` | [cellar-3-renewed-agent-still-alerts](bugs/alerts/cellar-3-renewed-agent-still-alerts.md) |
@@ -1126,10 +1132,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chore-6` | [chore-6-witness-waits-through-an-outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [clients-2-repeated-late-check](bugs/alerts/clients-2-repeated-late-check.md) |
-| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md) |
+| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `clients-4` | [clients-4-reports-that-never-paged](bugs/alerts/clients-4-reports-that-never-paged.md) |
 | `clients-5` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
-| `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
+| `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [every-find-monitors](decisions/every-find-monitors.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
 | `clients-7` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
 | `clients-8` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
 | `clients-9` | [clients-9-no-locale](bugs/clients/clients-9-no-locale.md) |
@@ -1156,10 +1162,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `connectors-16` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
 | `connectors-17` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [connectors-17-misspelt-declaration](bugs/gate/connectors-17-misspelt-declaration.md), [misspelt-class](bugs/rules/misspelt-class.md) |
 | `container-1` | [outage-gaps](decisions/outage-gaps.md) |
-| `container-2` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
+| `container-2` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `container-3` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
 | `container-4` | [outage-gaps](decisions/outage-gaps.md) |
-| `container-never-joins` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
+| `container-never-joins` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `core-1` | [core-1-misdated-records](bugs/clocks/core-1-misdated-records.md) |
 | `core-2` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
 | `core-3` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
@@ -1207,17 +1213,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
 | `fleet-churn` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [fleet-reopened-match-under-a-checked-gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
-| `fleet-long-window` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
-| `fleet-successor` | [killed-containers](decisions/killed-containers.md) |
-| `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
+| `fleet-long-window` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [every-find-monitors](decisions/every-find-monitors.md), [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
+| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `fleet-slow-link` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `fleet-successor` | [every-find-monitors](decisions/every-find-monitors.md), [killed-containers](decisions/killed-containers.md) |
+| `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [every-find-monitors](decisions/every-find-monitors.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
 | `full-log` | [a-full-log-drops](decisions/a-full-log-drops.md) |
 | `gale-1` | [gale-1-ended-node-still-sends](bugs/gaps/gale-1-ended-node-still-sends.md) |
 | `gale-2` | [gale-2-frozen-leader-sets-time-back](bugs/clocks/gale-2-frozen-leader-sets-time-back.md) |
 | `gale-3` | [gale-3-removed-member-undoes-verdicts](bugs/gaps/gale-3-removed-member-undoes-verdicts.md) |
 | `gale-4` | [gale-4-late-joiner-after-a-restart](bugs/gaps/gale-4-late-joiner-after-a-restart.md) |
+| `gate-names-no-test` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-3` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md), [finding-an-actor-gone](decisions/finding-an-actor-gone.md), [free-names](decisions/free-names.md) |
@@ -1250,12 +1258,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `history-5` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md) |
 | `history-6` | [history-6-ended-rule](bugs/gaps/history-6-ended-rule.md) |
 | `history-7` | [history-7-damaged-logs](bugs/ledger/history-7-damaged-logs.md) |
-| `history-8` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md) |
+| `history-8` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `history-9` | [history-9-steady-too-soon](bugs/membership/history-9-steady-too-soon.md) |
 | `hooks-1` | [agent-10-scheduled-task-replaced](bugs/agent/agent-10-scheduled-task-replaced.md) |
 | `hooks-2` | [agent-10-scheduled-task-replaced](bugs/agent/agent-10-scheduled-task-replaced.md) |
 | `hooks-3` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
-| `hooks-4` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
+| `hooks-4` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md), [every-find-application](decisions/every-find-application.md) |
 | `hooks-5` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md), [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [hooks-6f-a-library-stashes](bugs/actors/hooks-6f-a-library-stashes.md), [hooks-6l-a-continuations-step](bugs/actors/hooks-6l-a-continuations-step.md), [tentative-steps](decisions/tentative-steps.md) |
 | `hush-1` | [hush-1-declaration](bugs/upgrades/hush-1-declaration.md), [hush-1-new-mute-mutes-nothing](bugs/upgrades/hush-1-new-mute-mutes-nothing.md) |
@@ -1267,7 +1275,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `idiom-3` | [idiom-3-streamed-after-an-ask](bugs/services/idiom-3-streamed-after-an-ask.md) |
 | `idiom-4` | [idiom-4-last-of-a-group](bugs/services/idiom-4-last-of-a-group.md) |
-| `join-loses-its-first-source` | [joins-through-shared-state](decisions/joins-through-shared-state.md) |
+| `join-loses-its-first-source` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-application](decisions/every-find-application.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
 | `jolt-1` | [dated-pasts](decisions/dated-pasts.md) |
 | `jolt-2` | [dated-pasts](decisions/dated-pasts.md) |
 | `jolt-3` | [old-thread-through](bugs/gaps/old-thread-through.md) |
@@ -1290,7 +1298,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `jvm-11` | [joining-a-virtual-thread-on-early-jdk-21](bugs/futures/joining-a-virtual-thread-on-early-jdk-21.md) |
 | `jvm-12` | [a-queue-copied-at-each-drain](bugs/agent/a-queue-copied-at-each-drain.md) |
 | `jvm-13` | [writes-left-in-a-journals-outage](bugs/agent/writes-left-in-a-journals-outage.md) |
-| `K1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
+| `K1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [every-find-application](decisions/every-find-application.md) |
 | `K2` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
 | `K3` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [K3-counts-under-overload](bugs/overload/K3-counts-under-overload.md) |
 | `K4` | [K4-gap-for-the-past](bugs/gaps/K4-gap-for-the-past.md), [K4-rest-healthy-time](bugs/gaps/K4-rest-healthy-time.md) |
@@ -1332,7 +1340,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-number` | [killed-containers](decisions/killed-containers.md) |
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
 | `killed-send` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [killed-containers](decisions/killed-containers.md) |
-| `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
 | `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
 | `last-2` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
@@ -1351,9 +1359,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `left-out-callback-changes-a-verdict` | [records-only-where-order-branches](decisions/records-only-where-order-branches.md) |
 | `left-too-high` | [left-too-high](bugs/gaps/left-too-high.md) |
 | `libs-1` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md) |
-| `libs-2` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md) |
-| `libs-3` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md) |
-| `libs-4` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md) |
+| `libs-2` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `libs-3` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `libs-4` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `libs-5` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
 | `libs-6` | [libs-6-no-election-without-a-name-server](bugs/ledger/libs-6-no-election-without-a-name-server.md) |
 | `libs-7` | [libs-7-witness-old-credentials](bugs/security/libs-7-witness-old-credentials.md) |
@@ -1361,7 +1369,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `libs-9` | [libs-9-witness-dead-watch](bugs/gaps/libs-9-witness-dead-watch.md) |
 | `libs-10` | [libs-10-torn-spool](bugs/agent/libs-10-torn-spool.md) |
 | `libs-11` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md) |
-| `libs-12` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md) |
+| `libs-12` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
 | `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
@@ -1381,7 +1389,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-2` | [noted-2-refused-reports-were-given-up](bugs/alerts/noted-2-refused-reports-were-given-up.md) |
 | `noted-3` | [noted-3-burst-never-archived](bugs/overload/noted-3-burst-never-archived.md) |
 | `noted-4` | [noted-4-two-bad-disks](bugs/recovery/noted-4-two-bad-disks.md) |
-| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
+| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md), [every-find-monitors](decisions/every-find-monitors.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
 | `noted-6` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
 | `noted-8` | [noted-8-unseen-transports](bugs/services/noted-8-unseen-transports.md) |
@@ -1425,10 +1433,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-46` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-47` | [noted-47-stack-overflow-stops-the-ring](bugs/agent/noted-47-stack-overflow-stops-the-ring.md) |
 | `noted-48` | [limits-with-no-test](decisions/limits-with-no-test.md) |
-| `noted-49` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
-| `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-49` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `noted-51` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
-| `noted-52` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `noted-52` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [limits-with-no-test](decisions/limits-with-no-test.md), [two-days-of-faults](decisions/two-days-of-faults.md) |
 | `noted-53` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-54` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-55` | [limits-with-no-test](decisions/limits-with-no-test.md) |
@@ -1451,17 +1459,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-74` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-75` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `old-agents` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
-| `old-clusters` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `old-clusters` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `old-guava` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
-| `old-node-through-upgrade` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md) |
+| `old-node-through-upgrade` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `old-thread` | [old-thread-through](bugs/gaps/old-thread-through.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `one-thread` | [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
-| `one-thread-more` | [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `one-thread-more` | [every-find-application](decisions/every-find-application.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `one-thread-through` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
-| `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `operator-3` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
 | `operator-4` | [operator-4-unheard-time](bugs/gaps/operator-4-unheard-time.md) |
 | `operator-5` | [operator-5-backup-at-a-new-address](bugs/recovery/operator-5-backup-at-a-new-address.md) |
@@ -1472,7 +1480,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `operator-10` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md) |
 | `operator-11` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
 | `operator-12` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
-| `operator-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `operator-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `ops-1` | [ops-1-one-format-two-meanings](bugs/upgrades/ops-1-one-format-two-meanings.md) |
 | `ops-2` | [ops-2-new-authority-locks-agents-out](bugs/security/ops-2-new-authority-locks-agents-out.md) |
 | `ops-3` | [ops-3-backup-put-back-twice](bugs/recovery/ops-3-backup-put-back-twice.md) |
@@ -1487,7 +1495,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `order-1` | [order-1-two-stores](bugs/stores/order-1-two-stores.md) |
 | `order-2` | [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
 | `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
-| `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
+| `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md), [every-find-application](decisions/every-find-application.md) |
 | `order-42` | [witnesses-on-demand](decisions/witnesses-on-demand.md) |
 | `outside-1` | [outside-1-waits-for-a-send](bugs/services/outside-1-waits-for-a-send.md) |
 | `outside-2` | [outside-2-time-out-response](bugs/services/outside-2-time-out-response.md) |
@@ -1498,6 +1506,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `outside-7` | [outside-7-first-transaction](bugs/services/outside-7-first-transaction.md) |
 | `outside-8` | [outside-8-closed-loader](bugs/agent/outside-8-closed-loader.md) |
 | `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
+| `overdue-gap-waits-for-the-ledger` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
 | `page-2` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
 | `page-3` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
@@ -1551,12 +1560,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-53` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `page-leads-to-no-deploy` | [links-from-the-pager](decisions/links-from-the-pager.md), [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
 | `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
-| `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md) |
+| `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `pekko-2` | [pekko-2](decisions/pekko-2.md) |
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
-| `pipeline-with-no-join-is-unchecked` | [joins-through-shared-state](decisions/joins-through-shared-state.md) |
+| `pipeline-with-no-join-is-unchecked` | [every-find-application](decisions/every-find-application.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
 | `plugin-loses-the-writer` | [plugin-loses-the-writer](bugs/stores/plugin-loses-the-writer.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
@@ -1574,8 +1583,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `public-6` | [public-6-throw-before-a-write](bugs/actors/public-6-throw-before-a-write.md) |
 | `public-7` | [public-7-security-manager](bugs/agent/public-7-security-manager.md) |
 | `public-8` | [collections-in-rules](decisions/collections-in-rules.md) |
-| `public-9` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [one-controller](decisions/one-controller.md) |
-| `quorum-1` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `public-9` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-application](decisions/every-find-application.md), [one-controller](decisions/one-controller.md) |
+| `quorum-1` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `quorum-3` | [quorum-3-leader-cannot-be-called](bugs/ledger/quorum-3-leader-cannot-be-called.md) |
 | `quorum-4` | [quorum-4-one-follower-can-call](bugs/ledger/quorum-4-one-follower-can-call.md) |
 | `record-1` | [record-1-growing-clock-error](bugs/clocks/record-1-growing-clock-error.md) |
@@ -1620,7 +1629,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `rules-10` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
-| `runaway-leap` | [runaway-work](decisions/runaway-work.md) |
+| `runaway-key` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `runaway-leap` | [every-find-monitors](decisions/every-find-monitors.md), [runaway-work](decisions/runaway-work.md) |
+| `runaway-reading` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `runaway-slice` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `runaway-stall` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `runaway-story` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `second-loss` | [second-loss-rest](bugs/gaps/second-loss-rest.md), [second-loss](bugs/gaps/second-loss.md) |
 | `seed-770450` | [rare-seeds](bugs/gaps/rare-seeds.md), [old-futures-on-a-path](decisions/old-futures-on-a-path.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
@@ -1664,12 +1678,22 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seen-7` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
-| `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md) |
-| `services-load` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [cold-monitors](decisions/cold-monitors.md) |
-| `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
-| `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
-| `services-stream` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
-| `services-third-party` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-linked-grpc` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-linked-http` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-linked-jdk-http` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-load` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [cold-monitors](decisions/cold-monitors.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-new-topic` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-no-acks` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-own-queue` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-replay` | [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-stream` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-third-party` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-traced` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-two-brokers` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-two-readers` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `shed-1` | [shed-1-hot-key-near-a-start](bugs/gaps/shed-1-hot-key-near-a-start.md) |
 | `shelf-1` | [shelf-1-short-disk-is-never-steady](bugs/membership/shelf-1-short-disk-is-never-steady.md) |
 | `shelf-2` | [shelf-2-story-shows-one-race-of-several](bugs/rules/shelf-2-story-shows-one-race-of-several.md) |
@@ -1679,7 +1703,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `shift-3` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `shift-4` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `shift-5` | [shift-5-skip-blames-another-jvm](bugs/stores/shift-5-skip-blames-another-jvm.md) |
-| `shift-6` | [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
+| `shift-6` | [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `shift-7` | [shift-7-takeover-through-an-outage](bugs/membership/shift-7-takeover-through-an-outage.md) |
 | `skew-1` | [skew-1-slewed-leader-moves-deadlines](bugs/clocks/skew-1-slewed-leader-moves-deadlines.md) |
 | `skew-2` | [skew-2-new-leader-keeps-its-doubt](bugs/clocks/skew-2-new-leader-keeps-its-doubt.md) |
@@ -1696,7 +1720,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-held` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-held-hot` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
-| `slow-uplink-loses-records` | [times-bounded-from-both-sides](decisions/times-bounded-from-both-sides.md) |
+| `slow-uplink-loses-records` | [every-find-monitors](decisions/every-find-monitors.md), [times-bounded-from-both-sides](decisions/times-bounded-from-both-sides.md) |
 | `soak-1` | [soak-1-verifier-skips-a-twin](bugs/tests/soak-1-verifier-skips-a-twin.md) |
 | `soak-2` | [soak-2-replay-waits-for-a-dropped-slice](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md) |
 | `soak-3` | [soak-3-late-stop-left-out](bugs/order/soak-3-late-stop-left-out.md) |
@@ -1716,7 +1740,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `stress-2` | [stress-2-agents-lock-each-other-out](bugs/agent/stress-2-agents-lock-each-other-out.md) |
 | `stress-3` | [stress-3-costly-rule](bugs/overload/stress-3-costly-rule.md) |
 | `stress-4` | [stress-4-newest-batches-dropped](bugs/overload/stress-4-newest-batches-dropped.md) |
-| `strict-other-service` | [what-users-could-not-write](decisions/what-users-could-not-write.md) |
+| `strict-other-service` | [every-find-application](decisions/every-find-application.md), [what-users-could-not-write](decisions/what-users-could-not-write.md) |
 | `tally-1` | [tally-1-late-writes-missed](bugs/stores/tally-1-late-writes-missed.md) |
 | `tally-2` | [tally-2-monitored-peer-left-behind](bugs/gaps/tally-2-monitored-peer-left-behind.md) |
 | `teams` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
@@ -1755,7 +1779,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `turns-5` | [turns-5b-an-actor-read-class-files](bugs/agent/turns-5b-an-actor-read-class-files.md) |
 | `turns-6` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
-| `unmounted-volume` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md) |
+| `unmounted-volume` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `unrelated-rare` | [unrelated-rare](bugs/gaps/unrelated-rare.md) |
 | `unrelated-window` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
@@ -1799,7 +1823,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `war-namesake` | [war-namesake](bugs/agent/war-namesake.md) |
 | `wary-1` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-2` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
-| `wary-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `wary-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [every-find-application](decisions/every-find-application.md) |
 | `wary-4` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md), [gone-4-the-wrong-future-was-piped](bugs/futures/gone-4-the-wrong-future-was-piped.md) |
 | `wary-5` | [tentative-steps](decisions/tentative-steps.md) |
 | `wary-6` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |

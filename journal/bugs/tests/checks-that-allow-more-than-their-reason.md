@@ -91,4 +91,4 @@ Of the agent's tests that changed after that, one is weaker too:
 | `App` | It hides a slow monitor's pair of notices in every test, where one test on two cores had the reason. An agent that gives up a healthy monitor and reconnects would pass. Open |
 | `RandomOrderIT`, `OrderIT`, `ChainsApp` | As strict for the whole agent. Only one with a hook removed may have the loss of an unheard run |
 
-The audit's own `was_overdue` has been read only by its author.
+Another reader found the audit's `was_overdue` as strict as the promise: it allows only the time, rules and key ranges that had been flagged 10 s earlier, and still are.
