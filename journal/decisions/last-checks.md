@@ -16,7 +16,7 @@ From then on it shows what it was run for. It checked 2.7 billion messages in al
 | Heap that is accounted for, MB | 5,874 | 5,902 | 5,855 |
 | Open matches, MB | 416 | 417 | 527 |
 
-The open matches stayed near 417 MB, but for four readings of 450 to 565. The lag was under 0.8 s in each reading. One row of gaps came in minute 11, and we did not look at its cause.
+The open matches stayed near 417 MB, but for five readings of 448 to 565. The lag was under 0.8 s in each reading. One row of gaps came in minute 11, and we did not look at its cause.
 The last five sixths checked 426,000 to 480,000 messages a core-second.
 
 ## Upgrades under load
