@@ -69,9 +69,13 @@ final class SceneStudies implements Keepers {
   }
 
   Tried.OfRule tryRule(String text, String since) throws RuleException {
+    return tryRules(text, since).get(0);
+  }
+
+  List<Tried.OfRule> tryRules(String text, String since) throws RuleException {
     Recorded recorded = recorded();
     var trial = new RuleTrial(recorded.compile("tried.rules", text), recorded, this, room());
-    return trial.run(last(since)).rules().get(0);
+    return trial.run(last(since)).rules();
   }
 
   @Override

@@ -151,6 +151,36 @@ class ScopedRulesTest {
         .anyMatch(gap -> gap.to() == null && List.of("west").equals(gap.nodes()));
   }
 
+  @ParameterizedTest
+  @CsvSource({"billing, true, 0", "billing, false, 0", "docks, false, 1"})
+  void aNamesakeInAnotherServiceTakesNoStepOfTheWindow(String service, boolean confirms, int reports)
+      throws RuleException {
+    Scene scene =
+        new Scene(
+            DOCKS
+                + """
+                rule r {
+                  when Dock sends Release(shipment: s)
+                  must be followed by Truck(s) sends Ack(shipment: s) within 2 steps or 1h
+                }
+                """);
+    scene.east.deployAs("docks", "1");
+    scene.west.deployAs(service, "1");
+    Entity own = scene.east.start("Truck", 7);
+    Entity namesake = scene.west.start("Truck", 7, 1);
+    scene.pass(ofSeconds(6));
+    Scene.Sent release = scene.east.start("Dock", 7).wakes().sends(new Release(7));
+    namesake.receives(release).wakes().wakes();
+    scene.pass(ofSeconds(8));
+    if (confirms) {
+      own.receives(release).sends(new Ack(7));
+      scene.pass(ofSeconds(3));
+    }
+    assertThat(scene.reports()).hasSize(reports);
+    assertThat(scene.counts("r").held()).isEqualTo(confirms ? 1 : 0);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
   private static Scene scene(String relation, String serviceOfWest) throws RuleException {
     Scene scene = new Scene(DOCKS + RULE.formatted(relation));
     scene.east.deployAs("docks", "1");

@@ -61,6 +61,7 @@ final class Evidence {
   private final Key key;
   private final Row row;
   private final Orders orders;
+  private final Absence absence;
   private final Ways ways;
 
   /** That of the report which is being made. */
@@ -75,7 +76,8 @@ final class Evidence {
    */
   long undecidedAt;
 
-  Evidence(Key key, Orders orders, Ways ways) {
+  Evidence(Key key, Orders orders, Ways ways, Absence absence) {
+    this.absence = absence;
     this.key = key;
     this.orders = orders;
     this.ways = ways;
@@ -338,7 +340,7 @@ final class Evidence {
         clause.needsMatch() && !check.target.hasMatched,
         check.rule.text(),
         null,
-        assumptions.contains(Report.HISTORY) && !DiscountedLosses.any(key, trial),
+        assumptions.contains(Report.HISTORY) && !absence.isDiscounted(trial),
         inMidFlow,
         check.rule.clauseFingerprints().get(clause.number() - 1),
         null,

@@ -234,6 +234,10 @@ final class Key {
     return plan.slot(row.slot(use));
   }
 
+  boolean isPersists(int cell) {
+    return type(cell).event() == EventKind.PERSIST;
+  }
+
   RecordType type(int cell) {
     return types.get(Cell.type(row.words[cell]));
   }
@@ -279,8 +283,7 @@ final class Key {
   /** The lowest clock, but for its error, of anything that can follow an event. */
   long futureBegins(Check check, int cell) {
     long clock = row.clock(cell);
-    return check.namesPersists && type(cell).event() == EventKind.PERSIST
-        ? clock - readEarlyBy(check, clock)
+    return check.namesPersists && isPersists(cell) ? clock - readEarlyBy(check, clock)
         : clock;
   }
 
@@ -309,8 +312,7 @@ final class Key {
       int cell = row.cellOf(use);
       if (row.slot(use) == slot.id
           && row.clock(cell) > moment.frontier()
-          && type(cell).event() == EventKind.PERSIST
-          && futureBegins(check, cell) <= readBy) {
+          && isPersists(cell) && futureBegins(check, cell) <= readBy) {
         return true;
       }
     }
@@ -442,7 +444,7 @@ final class Key {
     return first;
   }
 
-  /** Why an event of the slot could lie in this time unseen, or null if none can. */
+  /** For {@link MissingRecords} alone. It is one reason of several, so ask {@link Absence}. */
   @Nullable Doubt unseen(Check check, int trigger, Slot slot, long from, long to) {
     Doubt doubt =
         coverage.unseen(check, node(trigger), slot, from, to, () -> keyValues(check, trigger));
@@ -461,7 +463,14 @@ final class Key {
     return own;
   }
 
-  /** Gives each of those, with the way that has it. */
+  /** The trial with its values read, for a clause that could be judged without them. */
+  Trial withValues(Trial trial) {
+    List<@Nullable Object[]> own =
+        trial.bindings == Trial.NO_VALUES ? bindOwn(trial.check, trial.cell) : List.of();
+    return own.isEmpty() ? trial : trial.with(row, own.get(0));
+  }
+
+  /** Gives each of an event's {@link #bindOwn own values}, with the way that has them. */
   void forEachOwn(Check check, int cell, BiConsumer<Way, @Nullable Object[]> action) {
     for (Way way : ways(cell, check.trigger)) {
       Route route = way.route();

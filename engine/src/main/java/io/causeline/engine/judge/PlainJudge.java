@@ -29,7 +29,7 @@ final class PlainJudge {
   private final QuickJudge quick;
   private final TriggerLifecycle lifecycle;
   private final Witnesses witnesses;
-  private final StepWindow stepWindow;
+  
 
   // Of the visit at hand.
   private long frontier;
@@ -42,7 +42,7 @@ final class PlainJudge {
     this.lifecycle = lifecycle;
     row = key.row;
     witnesses = new Witnesses(key);
-    stepWindow = new StepWindow(key, new Orders(key, false));
+    
   }
 
   /** Returns whether it may be given the triggers of the row at hand. */
@@ -75,7 +75,7 @@ final class PlainJudge {
             && row.clock(other) <= frontier
             && isRelated(check, cell, other)
             && (!check.needsValues || valuesAgree(check, cell, other))
-            && (!check.closesWithHistory || isBeforeEnd(check, cell, other))
+            && (!check.closesWithHistory || isBeforeEnd(check, use, other))
             && (!check.hasSteps || isWithinSteps(check, use, event));
     return holds ? hold(check, word, cell, Math.max(clock, row.clock(other))) : QuickJudge.UNSURE;
   }
@@ -90,7 +90,7 @@ final class PlainJudge {
     if (check.hasTime) {
       due = lifecycle.judge.closesAt(check, row.clock(cell));
     } else if (!isStartedAndNotEnded(check)
-        || ((isNew || hasNews(check, cell)) && !sawAllEnds(check, cell))) {
+        || ((isNew || hasNews(check, cell)) && !sawAllEnds(check, use))) {
       return QuickJudge.UNSURE;
     }
     if (due <= frontier) {
@@ -113,14 +113,11 @@ final class PlainJudge {
     return history != null && history.starts > 0 && history.endedAt == Long.MAX_VALUE;
   }
 
-  private boolean sawAllEnds(Check check, int cell) {
-    Slot until = check.historyUntil;
-    long from = row.clock(cell) - worstSkew;
-    // With no key it answers for all, and such a window sees the losses of every node.
-    return check.rule.unmonitored().isEmpty()
-        && (until == null
-            || key.coverage.unseen(check, key.node(cell), until, from, frontier, () -> null)
-                == null);
+  private boolean sawAllEnds(Check check, int use) {
+    key.lookFrom(check, row.cellOf(use));
+    Trial trial = quick.trialOf(check, use);
+    trial.skew = worstSkew;
+    return quick.absence.ofEnd(trial, frontier) == null;
   }
 
   /** Whether witnesses show the clause's order, and the clocks that it is within its time. */
@@ -144,17 +141,17 @@ final class PlainJudge {
     return layout != null && ofEvent != null && quick.values.agree(event, ofEvent, trigger, layout);
   }
 
-  private boolean isBeforeEnd(Check check, int trigger, int event) {
+  private boolean isBeforeEnd(Check check, int ofTrigger, int event) {
     int use = check.historyUntil == null ? UseIndex.NO_USE : index.last(check.historyUntil);
     if (use == UseIndex.NO_USE) {
-      return sawAllEnds(check, trigger);
+      return sawAllEnds(check, ofTrigger);
     }
     int end = row.cellOf(use);
     return index.previous(use) == UseIndex.NO_USE
         && row.clock(end) <= frontier
-        && isBefore(trigger, end)
+        && isBefore(row.cellOf(ofTrigger), end)
         && isBefore(event, end)
-        && sawAllEnds(check, trigger);
+        && sawAllEnds(check, ofTrigger);
   }
 
   private boolean isBefore(int cell, int end) {
@@ -169,7 +166,7 @@ final class PlainJudge {
     key.lookFrom(check, row.cellOf(use));
     Trial trial = quick.trialOf(check, use);
     trial.skew = key.skewSince(trial.clock);
-    return stepWindow.admits(trial, event) == Answer.YES;
+    return quick.counter.inSteps(trial, event) == Answer.YES;
   }
 
   private long hold(Check check, long word, int cell, long settledAt) {

@@ -41,8 +41,8 @@ final class QuickJudge {
   private final TriggerLifecycle lifecycle;
   final EncodedValues values;
   private final Orders orders;
-  private final Trials trials;
-  private final RelationCounter counter;
+  final Absence absence;
+  final RelationCounter counter;
   private final Judge judge;
   private final Ruling ruling = new Ruling();
 
@@ -65,10 +65,10 @@ final class QuickJudge {
     row = key.row;
     values = new EncodedValues(key);
     orders = new Orders(key, false);
-    trials = new Trials(key, orders);
+    
     var stepWindow = new StepWindow(key, orders);
-    var absence = new Absence(key, orders, trials, limits);
-    counter = new RelationCounter(key, orders, stepWindow, trials, lifecycle.outcomes, absence);
+    absence = new Absence(key, orders, limits);
+    counter = new RelationCounter(key, orders, stepWindow, lifecycle.outcomes, absence);
     judge = new Judge(key, orders, counter, stepWindow, absence);
   }
 
@@ -174,7 +174,7 @@ final class QuickJudge {
       return UNSURE;
     }
     boolean namesIds = check.needsValues && !check.clause.through().isEmpty();
-    Trial trial = namesIds ? trials.withValues(bare) : bare;
+    Trial trial = namesIds ? key.withValues(bare) : bare;
     distinctValues.clear();
     long settledAt = trial.clock;
     int lacking = check.clause.count();

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import java.util.Objects;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
@@ -28,7 +29,7 @@ final class RelationCounter {
   private final Row row;
   private final Orders orders;
   private final StepWindow stepWindow;
-  private final Trials trials;
+  
   private final OutcomeWait outcomes;
   private final Absence absence;
   private final IntArrayList candidates = new IntArrayList();
@@ -57,12 +58,11 @@ final class RelationCounter {
       Key key,
       Orders orders,
       StepWindow stepWindow,
-      Trials trials,
       OutcomeWait outcomes,
       Absence absence) {
     this.absence = absence;
     this.outcomes = outcomes;
-    this.trials = trials;
+    
     this.key = key;
     this.orders = orders;
     this.stepWindow = stepWindow;
@@ -103,7 +103,7 @@ final class RelationCounter {
       candidates.removeIf((int use) -> use < 0);
       return countCandidates(trial, ruling);
     }
-    var search = new BusyKeySearch(key, busyIndex, trials.withValues(trial));
+    var search = new BusyKeySearch(key, busyIndex, key.withValues(trial));
     search.run();
     // No walk finds a persists that has yet to be confirmed.
     boolean isFinal =
@@ -340,7 +340,7 @@ final class RelationCounter {
       answer = answer.and(inTime(trial, cell));
     }
     if (answer != Answer.NO && check.hasSteps) {
-      answer = answer.and(inOrder(stepWindow.admits(trial, use)));
+      answer = answer.and(inSteps(trial, use));
     }
     if (answer != Answer.NO && check.unless != null) {
       Answer alone = uninterrupted(trial, check.unless, cell, bindings);
@@ -349,6 +349,14 @@ final class RelationCounter {
       answer = answer.and(unread ? unsure(Answer.UNKNOWN, Doubt.UNREADABLE) : alone);
     }
     return answer;
+  }
+
+  /** Whether an event of the clause's actor came before a step too many. */
+  Answer inSteps(Trial trial, int use) {
+    Answer counted = inOrder(stepWindow.admits(trial, use));
+    return counted == Answer.YES
+        ? unlessUnseen(absence.ofStepsBefore(trial, row.cellOf(use)))
+        : counted;
   }
 
   private Answer ordered(Trial trial, int cell, @Nullable Object[] bindings) {
@@ -381,8 +389,7 @@ final class RelationCounter {
       return Answer.YES;
     }
     // An end of history that was not seen would have closed the window before this event.
-    Doubt earlierEnd =
-        key.unseen(check, trial.cell, check.historyUntil, trial.clock - trial.skew, clock);
+    Doubt earlierEnd = absence.ofEnd(trial, clock);
     Answer open = unlessUnseen(earlierEnd != null ? earlierEnd : trial.closingDoubt);
     int end = trial.closingCell;
     if (end == Row.NO_CELL
@@ -425,15 +432,15 @@ final class RelationCounter {
         }
       }
     }
-    int later = trial.check.relation.backward() ? trial.cell : cell;
-    unknown = Doubt.first(unknown, key.unconfirmed(trial.check, unless, from, later));
-    if (unknown != null) {
+    if (unknown == Doubt.UNDECIDED) {
       return unsure(Answer.UNKNOWN, unknown);
     }
-    Doubt unseen = key.unseen(trial.check, trial.cell, unless, from + trial.skew, to - trial.skew);
-    int earlier = later == cell ? trial.cell : cell;
-    return unlessUnseen(
-        unseen != null ? unseen : absence.betweenCrossings(trial, earlier, later, from, to));
+    Doubt unseen = absence.ofInterruption(trial, unless, cell, from + trial.skew, to - trial.skew);
+    // A write that a query has read is as good as seen.
+    boolean isSeen = unknown != null || unseen == Doubt.UNDECIDED || unseen == Doubt.CROSSING;
+    return isSeen
+        ? unsure(Answer.UNKNOWN, Objects.requireNonNull(Doubt.first(unknown, unseen)))
+        : unlessUnseen(unseen);
   }
 
   /** The order against the trigger is asked first, since that answer serves every event. */

@@ -77,7 +77,7 @@ final class Trial {
   /** The actor whose steps are counted. */
   Steps.Stepper stepper() {
     Object id = Route.valueOf(Objects.requireNonNull(check.namedActors.get(0).id()), bindings);
-    return new Steps.Stepper(check.steppedKind(), id);
+    return new Steps.Stepper(check.steppedKind(), id, check.rule.services());
   }
 
   /**

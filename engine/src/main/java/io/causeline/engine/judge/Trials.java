@@ -31,6 +31,7 @@ final class Trials {
   private final Key key;
   private final Row row;
   private final Orders orders;
+  private final Absence absence;
   private final List<Trial> found = new ArrayList<>();
   private Set<ValueSet> seen = new HashSet<>();
 
@@ -49,7 +50,8 @@ final class Trials {
   /** How many events have been looked at. */
   long work;
 
-  Trials(Key key, Orders orders) {
+  Trials(Key key, Orders orders, Absence absence) {
+    this.absence = absence;
     this.key = key;
     this.orders = orders;
     row = key.row;
@@ -90,7 +92,7 @@ final class Trials {
     }
     if (!check.earlier.isEmpty()
         && (found.isEmpty() || check.hasEarlierVariables || hasUnfound(ways))) {
-      doubtUnseenBeginnings(check, cell);
+      doubtUnseenBeginnings(new Trial(row, check, use, Trial.NO_VALUES, List.of()));
     }
     return found;
   }
@@ -143,12 +145,7 @@ final class Trials {
         && ways.stream().map(Arrays::asList).distinct().count() > found.size();
   }
 
-  /** The trial with its values read, for a clause that could be judged without them. */
-  Trial withValues(Trial trial) {
-    List<@Nullable Object[]> own =
-        trial.bindings == Trial.NO_VALUES ? key.bindOwn(trial.check, trial.cell) : List.of();
-    return own.isEmpty() ? trial : trial.with(row, own.get(0));
-  }
+  
 
   private void extend(Trial bare, Way own) {
     Beginnings beginnings = new Beginnings(key, orders, bare);
@@ -190,36 +187,17 @@ final class Trials {
     doubt = beginnings.isOverBudget() ? Doubt.BUDGET : doubt;
   }
 
-  private void doubtUnseenBeginnings(Check check, int cell) {
+  private void doubtUnseenBeginnings(Trial bare) {
+    Check check = bare.check;
+    long skew = key.skewSince(0);
     for (Slot slot : check.earlier) {
-      long skew = key.skewSince(0);
       long from = key.earliest(check, slot, skew);
       if (slot.lookBack != Clause.FOREVER) {
-        from = Math.max(from, row.clock(cell) - slot.lookBack - skew);
+        from = Math.max(from, bare.clock - slot.lookBack - skew);
       }
-      doubt = doubt != null ? doubt : key.unseen(check, cell, slot, from, row.clock(cell));
-      doubt = Doubt.first(doubt, key.unconfirmed(check, slot, from, cell));
-      if (doubt == null
-          && key.coverage.anyNodeLostEvents(slot, from, row.clock(cell))
-          && key.coverage.crossings().wasAnyRead(from, row.clock(cell) + key.skewSince(from))) {
-        Order none =
-            LostNodes.wroteNothingBefore(
-                key.graph(), row.id(cell), Relation.PRECEDED_BY, from, row.clock(cell));
-        doubt = none.answer() == Answer.NO ? Doubt.LOSS : none.doubt();
-      }
-      if (doubt == null && mayBeginUnmonitored(check, cell, from)) {
-        doubt = Doubt.UNMONITORED_END;
-      }
+      bare.skew = key.skewSince(from);
+      doubt = Doubt.first(doubt, absence.ofBeginning(bare, slot, from));
     }
-    doubt = doubt != null ? doubt : key.pastInDoubt(check, row.clock(cell));
-  }
-
-  private boolean mayBeginUnmonitored(Check check, int cell, long from) {
-    Unmonitored declared = check.rule.unmonitored();
-    long clock = row.clock(cell);
-    return !declared.isEmpty()
-        && key.coverage.mayHaveCrossed(true, declared.journal(), from, clock + key.skewSince(from))
-        && !UnmonitoredEnds.noneBefore(
-            key.graph(), declared, row.id(cell), Relation.PRECEDED_BY, from, clock);
+    doubt = doubt != null ? doubt : key.pastInDoubt(check, bare.clock);
   }
 }

@@ -78,12 +78,13 @@ final class TriggerLifecycle {
     outcomes = new OutcomeWait(key);
     Orders orders = new Orders(key, true);
     StepWindow stepWindow = new StepWindow(key, orders);
-    trials = new Trials(key, orders);
+    Absence absence = new Absence(key, orders, limits);
+    trials = new Trials(key, orders, absence);
     suspicion = new Suspicion(key, stepWindow);
-    Absence absence = new Absence(key, orders, trials, limits);
-    counter = new RelationCounter(key, orders, stepWindow, trials, outcomes, absence);
+    
+    counter = new RelationCounter(key, orders, stepWindow, outcomes, absence);
     judge = new Judge(key, orders, counter, stepWindow, absence);
-    evidence = new Evidence(key, orders, new Ways(key, orders));
+    evidence = new Evidence(key, orders, new Ways(key, orders), absence);
   }
 
   /**
@@ -280,13 +281,14 @@ final class TriggerLifecycle {
    * Flags an open match if a loss may have hidden what settles it. After a skip it asks nothing.
    */
   void flagIfExposed(Check check, int use) {
-    Doubt doubt =
-        TriggerState.of(row.use(use)).isUnderGap() || isReportedInFull(check, use)
-            ? null
-            : judge.exposure(check, row.cellOf(use));
+    if (TriggerState.of(row.use(use)).isUnderGap() || isReportedInFull(check, use)) {
+      return;
+    }
+    var trial = new Trial(row, check, use, Trial.NO_VALUES, List.of());
+    Doubt doubt = judge.exposure(trial);
     if (doubt != null) {
       settledAt = key.moment.frontier();
-      flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
+      flag(trial, doubt, null);
     }
   }
 
@@ -313,7 +315,7 @@ final class TriggerLifecycle {
       if (!reported) {
         mayYetReport(trial, Row.NO_CELL);
       }
-      long growsUntil = reported ? evidence.growsUntil(trials.withValues(trial), ruling) : 0;
+      long growsUntil = reported ? evidence.growsUntil(key.withValues(trial), ruling) : 0;
       return reported && check.clause.needsMatch() && growsUntil > key.moment.frontier()
           ? growsUntil
           : DONE;
@@ -331,7 +333,7 @@ final class TriggerLifecycle {
   }
 
   private void mayYetReport(Trial trial, int partner) {
-    outcomes.mayYetReport(() -> evidence.reportId(trials.withValues(trial), partner));
+    outcomes.mayYetReport(() -> evidence.reportId(key.withValues(trial), partner));
   }
 
   private void flagInDoubt(Trial trial, Doubt doubt) {
@@ -356,7 +358,7 @@ final class TriggerLifecycle {
     return ruling.closed
         && trial.check.clause.needsMatch()
         && TriggerState.of(row.use(trial.use)).isReported()
-        && row.notes.get(Keys.code(evidence.reportId(trials.withValues(trial), Row.NO_CELL)))
+        && row.notes.get(Keys.code(evidence.reportId(key.withValues(trial), Row.NO_CELL)))
             != Notes.ABSENT;
   }
 
@@ -365,7 +367,7 @@ final class TriggerLifecycle {
     return ruling.closed
         && outcomes.waits(trial.check, trial.use)
         && key.scope.keptSuspects.restsOnlyOnItsTrigger(
-            evidence.reportId(trials.withValues(trial), Row.NO_CELL));
+            evidence.reportId(key.withValues(trial), Row.NO_CELL));
   }
 
   private void conclude(Check check, int use) {
@@ -448,9 +450,9 @@ final class TriggerLifecycle {
     }
     ShownSuspects suspects = key.scope.suspects;
     if (suspects.remove(suspectCode(trial, partner), trial.record)) {
-      key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), partner));
+      key.scope.output.cleared.add(evidence.reportId(key.withValues(trial), partner));
     } else if (suspects.isUnread(key.moment.previousFrontier())) {
-      suspects.heldWhileUnread(trial.record, evidence.reportId(trials.withValues(trial), partner));
+      suspects.heldWhileUnread(trial.record, evidence.reportId(key.withValues(trial), partner));
     }
   }
 
@@ -493,7 +495,7 @@ final class TriggerLifecycle {
    * @param partner the other event of a concurrent pair, or {@link Row#NO_CELL}
    */
   private boolean report(Trial bare, int partner) {
-    Trial trial = trials.withValues(bare);
+    Trial trial = key.withValues(bare);
     Check check = trial.check;
     boolean pair = partner != Row.NO_CELL;
     String id = evidence.reportId(trial, partner);
@@ -637,7 +639,7 @@ final class TriggerLifecycle {
 
   /** The report that a trigger in doubt would get. Null if it was shown, or must wait its turn. */
   private @Nullable Report suspect(Trial bare, int partner) {
-    Trial trial = trials.withValues(bare);
+    Trial trial = key.withValues(bare);
     ClauseAllowances.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
     if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())
@@ -735,7 +737,7 @@ final class TriggerLifecycle {
         || (alike && !limits.of(check).alikeKeys().isRare(now))) {
       return null;
     }
-    Trial named = trials.withValues(trial);
+    Trial named = key.withValues(trial);
     Map<String, Object> values =
         named.bindings == Trial.NO_VALUES
             ? Map.of()

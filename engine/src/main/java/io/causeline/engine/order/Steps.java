@@ -7,6 +7,7 @@ import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.rules.Services;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Slices;
@@ -29,8 +30,8 @@ public final class Steps {
    */
   public record Found(List<Vertex> steps, @Nullable Doubt doubt) {}
 
-  /** The actor whose steps are asked for. */
-  public record Stepper(String kind, @Nullable Object id) {
+  /** The actor whose steps are asked for. A namesake in another service is not it. */
+  public record Stepper(String kind, @Nullable Object id, Services services) {
     /** It finds the actor's steps, and those of any whose id was made to have the same code. */
     public long address() {
       return RecordType.address(kind, Keys.code(id));
@@ -38,7 +39,9 @@ public final class Steps {
 
     /** A slice goes by all the kinds that a provisional role might have had. */
     boolean took(Vertex step) {
-      return step.type.role.kinds().contains(kind) && Keys.areAlike(step.actorId(), id);
+      return step.type.role.kinds().contains(kind)
+          && Keys.areAlike(step.actorId(), id)
+          && services.include(step.type.role.service());
     }
   }
 
@@ -161,7 +164,7 @@ public final class Steps {
   }
 
   /** The last steps of an actor from a time up to one of its records, across its incarnations. */
-  public static Found upTo(Graph graph, long record, long from, int limit) {
+  public static Found upTo(Graph graph, long record, Services services, long from, int limit) {
     List<Vertex> steps = new ArrayList<>();
     Doubt doubt = null;
     long reached = graph.moment.frontier();
@@ -180,7 +183,7 @@ public final class Steps {
       }
       reached = at.clock;
       until = id == record ? at.clock + graph.skewSince(from) : until;
-      if (at.type.mayBeStep()) {
+      if (at.type.mayBeStep() && services.include(at.type.role.service())) {
         steps.add(at);
       }
       id = graph.previousSince(at, from);

@@ -1,6 +1,7 @@
 package io.causeline.verifier;
 
 import io.causeline.rules.Clause;
+import io.causeline.rules.Services;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -56,7 +57,11 @@ final class Window {
       return new IntArrayList();
     }
     IntArrayList lives = desk.lives().withId(id);
-    lives.removeIf((IntPredicate) life -> !actor.admitsKind(life));
+    Run run = desk.run();
+    Services services = plan.clause().target().services();
+    IntPredicate isOwn =
+        life -> services.include(run.services.get(run.nodeName(run.laneFirst[life])));
+    lives.removeIf((IntPredicate) life -> !actor.admitsKind(life) || !isOwn.test(life));
     return lives;
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.engine.host.Timing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.AgentNotes;
@@ -180,16 +181,25 @@ public final class UnknownClasses {
             && marks.of(node.id()).watermark() > firstLookedAt;
   }
 
-  /** An event that a clause asks for is left out: if it is missing, its trigger has a gap. */
+  /**
+   * An event that a clause asks for is left out: if it is missing, its trigger has a gap. But an
+   * actor of an unknown kind takes no step, so that gap would wait for the deadline, or for ever.
+   */
   private static Stream<String> namesToFlag(Rule rule) {
     List<Selector> selectors = new ArrayList<>(rule.selectors());
     rule.clauses().stream()
         .filter(Clause::needsMatch)
         .map(Clause::target)
         .forEach(selectors::remove);
-    return Stream.concat(
-        selectors.stream().flatMap(Selector::names),
-        rule.clauses().stream().filter(Clause::negated).flatMap(Clause::passedKinds));
+    return Stream.of(
+            selectors.stream().flatMap(Selector::names),
+            rule.clauses().stream().filter(Clause::negated).flatMap(Clause::passedKinds),
+            rule.clauses().stream()
+                .filter(it -> it.withinSteps() != Clause.NONE)
+                .filter(it -> it.reachMicros() > Timing.NODE_SILENT)
+                .flatMap(it -> it.target().alternatives().stream())
+                .flatMap(it -> Stream.ofNullable(it.actor().kind())))
+        .flatMap(names -> names);
   }
 
   private static Gap gap(String rule, String name, long since) {

@@ -1,0 +1,78 @@
+package io.causeline.engine.judge;
+
+import java.util.function.BooleanSupplier;
+import io.causeline.engine.loss.Doubt;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.causeline.rules.Unmonitored;
+import io.causeline.engine.order.UnmonitoredEnds;
+
+/** {@link Blindspot#DECLARED_CROSSING}. */
+final class DeclaredCrossing implements Hider {
+  @Override
+  public @Nullable Doubt before(Key key, Sought sought, Proofs proofs) {
+    Unmonitored declared = sought.check().rule.unmonitored();
+    // An actor goes on from a JVM that is no peer only by what it recovers.
+    Unmonitored ways =
+        sought.isOfSteps() ? new Unmonitored(List.of(), false, declared.journal()) : declared;
+    long event = key.row.id(sought.later());
+    long to = Math.max(sought.to(), key.row.clock(sought.later()));
+    return doubtIf(
+        mayHaveCrossed(key, sought, ways, /* inwards= */ true, to)
+            && !proofs.shows(
+                sought,
+                Trial.NoteKind.NO_UNMONITORED_END,
+                /* backward= */ true,
+                () ->
+                    UnmonitoredEnds.noneBefore(
+                        key.graph(), ways, event, sought.relation(true), sought.from(), to)));
+  }
+
+  @Override
+  public @Nullable Doubt after(Key key, Sought sought, Proofs proofs) {
+    Unmonitored ways = sought.check().rule.unmonitored();
+    long event = key.row.id(sought.earlier());
+    return doubtIf(
+        (ways.journal() && key.isPersists(sought.earlier()))
+            || (mayHaveCrossed(key, sought, ways, /* inwards= */ false, sought.to())
+                && !proofs.shows(
+                    sought,
+                    Trial.NoteKind.NO_UNMONITORED_END,
+                    /* backward= */ false,
+                    () ->
+                        UnmonitoredEnds.noneAfter(
+                            key.graph(),
+                            ways,
+                            event,
+                            sought.relation(false),
+                            sought.from(),
+                            sought.to()))));
+  }
+
+  @Override
+  public @Nullable Doubt afterSoFar(Key key, Sought sought, Proofs proofs) {
+    return anywhere(key, sought);
+  }
+
+  @Override
+  public @Nullable Doubt anywhere(Key key, Sought sought) {
+    return doubtIf(!sought.check().rule.unmonitored().isEmpty());
+  }
+
+  @Override
+  public @Nullable Doubt between(Key key, Sought sought, Proofs proofs, BooleanSupplier leaves) {
+    Doubt enters = before(key, sought, proofs);
+    return enters != null && leaves.getAsBoolean() ? enters : null;
+  }
+
+  private static boolean mayHaveCrossed(
+      Key key, Sought sought, Unmonitored ways, boolean inwards, long to) {
+    long skew = sought.trial().skew;
+    return !ways.isEmpty()
+        && key.coverage.mayHaveCrossed(inwards, ways.journal(), sought.from() - skew, to + skew);
+  }
+
+  private static @Nullable Doubt doubtIf(boolean may) {
+    return may ? Doubt.UNMONITORED_END : null;
+  }
+}
