@@ -1,20 +1,5 @@
 package io.causeline.engine;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import io.causeline.engine.host.EngineConfig;
-import java.util.EnumSet;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.causeline.wire.EventKind;
-import java.time.Instant;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.causeline.report.RuleCounts;
-import io.causeline.rules.RuleException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,15 +8,30 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.Blindspot;
 import io.causeline.engine.plan.Slot;
+import io.causeline.report.RuleCounts;
 import io.causeline.report.study.Tried;
 import io.causeline.rules.Relation;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.EventKind;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Crosses each reason for which an event can go unseen with each form of rule, installed and tried.
- * One flow has Book, Ack, Release, Confirm and Done, and between them passes a {@link Hideout}. Each
- * rule's verdict would change with a Secret there, or with steps there.
+ * One flow has Book, Ack, Release, Confirm and Done, and between them passes a {@link Hideout}.
+ * Each rule's verdict would change with a Secret there, or with steps there.
  */
 class BlindspotsTest {
   private static final String WHEN = "when Dock sends Release(shipment: s) ";
@@ -97,7 +97,8 @@ class BlindspotsTest {
       String none = "any sends Book(shipment: s)";
       String seen = relation == Relation.FOLLOWED_BY ? CONFIRM : none;
       if (relation == Relation.FOLLOWED_BY || !clause.contains("not")) {
-        forms.add(new Form(history(SECRET) + clause + seen, Slot.Part.HISTORY_UNTIL, Place.ANYWHERE));
+        forms.add(
+            new Form(history(SECRET) + clause + seen, Slot.Part.HISTORY_UNTIL, Place.ANYWHERE));
       }
     }
     if (relation == Relation.PRECEDED_BY || relation == Relation.FOLLOWED_BY) {
@@ -203,12 +204,14 @@ class BlindspotsTest {
     Instant released = playFlow(scene, hideout);
     scene.pass(ofSeconds(10));
     List<Verdict> installed =
-        IntStream.range(0, forms.size()).mapToObj(at -> verdictOf("r" + at, scene, released)).toList();
+        IntStream.range(0, forms.size())
+            .mapToObj(at -> verdictOf("r" + at, scene, released))
+            .toList();
     scene.pass(ofSeconds(10));
     List<Tried.OfRule> tried = studies.tryRules(file.toString(), "22s");
     List<Verdicts> verdicts = new ArrayList<>();
     for (int at = 0; at < forms.size(); at++) {
-      
+
       Tried.OfRule trial = tried.get(at);
       assertThat(trial.cannotBeJudged()).isNull();
       verdicts.add(

@@ -1,8 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.judge.Blindspot;
-import org.jspecify.annotations.Nullable;
-import io.causeline.wire.Transport;
 import static io.causeline.engine.Services.PROOF;
 import static io.causeline.engine.Services.enters;
 import static io.causeline.engine.Services.leaves;
@@ -13,6 +10,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.judge.Blindspot;
+import io.causeline.wire.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** A way for a {@link Scene}'s east node to have something that no monitor sees close by. */
 enum Hideout {

@@ -153,8 +153,8 @@ class ScopedRulesTest {
 
   @ParameterizedTest
   @CsvSource({"billing, true, 0", "billing, false, 0", "docks, false, 1"})
-  void aNamesakeInAnotherServiceTakesNoStepOfTheWindow(String service, boolean confirms, int reports)
-      throws RuleException {
+  void aNamesakeInAnotherServiceTakesNoStepOfTheWindow(
+      String service, boolean confirms, int reports) throws RuleException {
     Scene scene =
         new Scene(
             DOCKS

@@ -1,15 +1,15 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.plan.Check;
-import io.causeline.engine.loss.Doubt;
-import org.jspecify.annotations.Nullable;
-import io.causeline.rules.Relation;
-import io.causeline.engine.state.Row;
 import io.causeline.engine.host.Timing;
-import java.util.Arrays;
-import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.state.Row;
+import io.causeline.rules.Relation;
+import java.util.Arrays;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says why an event may have gone unseen. Every verdict that rests on an absence asks here, and

@@ -1,11 +1,11 @@
 package io.causeline.engine.judge;
 
-import java.util.function.BooleanSupplier;
 import io.causeline.engine.loss.Doubt;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.causeline.rules.Unmonitored;
 import io.causeline.engine.order.UnmonitoredEnds;
+import io.causeline.rules.Unmonitored;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** {@link Blindspot#DECLARED_CROSSING}. */
 final class DeclaredCrossing implements Hider {

@@ -1,10 +1,12 @@
 package io.causeline.engine.judge;
 
-import java.util.function.BooleanSupplier;
 import io.causeline.engine.loss.Doubt;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What one {@link Blindspot} can hide. Each method gives the doubt, or null if it hides nothing. */
+/**
+ * What one {@link Blindspot} can hide. Each method gives the doubt, or null if it hides nothing.
+ */
 interface Hider {
   /** In the past of {@link Sought#later}. */
   @Nullable Doubt before(Key key, Sought sought, Proofs proofs);

@@ -1,10 +1,10 @@
 package io.causeline.engine.judge;
 
-import java.util.function.BooleanSupplier;
 import io.causeline.engine.loss.Doubt;
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.order.Recoveries;
 import io.causeline.rules.Relation;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link Blindspot#JOURNAL_WRITER}. An order with such a JVM's event would have to pass through the

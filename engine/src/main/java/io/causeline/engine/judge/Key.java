@@ -283,8 +283,7 @@ final class Key {
   /** The lowest clock, but for its error, of anything that can follow an event. */
   long futureBegins(Check check, int cell) {
     long clock = row.clock(cell);
-    return check.namesPersists && isPersists(cell) ? clock - readEarlyBy(check, clock)
-        : clock;
+    return check.namesPersists && isPersists(cell) ? clock - readEarlyBy(check, clock) : clock;
   }
 
   /**
@@ -312,7 +311,8 @@ final class Key {
       int cell = row.cellOf(use);
       if (row.slot(use) == slot.id
           && row.clock(cell) > moment.frontier()
-          && isPersists(cell) && futureBegins(check, cell) <= readBy) {
+          && isPersists(cell)
+          && futureBegins(check, cell) <= readBy) {
         return true;
       }
     }

@@ -1,11 +1,11 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.plan.Answer;
-import java.util.function.BooleanSupplier;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
-import org.jspecify.annotations.Nullable;
+import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Slot;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** {@link Blindspot#LOST_BEYOND_CROSSING}. Any lost node may have written or read any crossing. */
 final class LostBeyondCrossing implements Hider {

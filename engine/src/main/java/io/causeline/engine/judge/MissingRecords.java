@@ -1,14 +1,14 @@
 package io.causeline.engine.judge;
 
-import java.util.function.BooleanSupplier;
 import io.causeline.engine.loss.Doubt;
-import org.jspecify.annotations.Nullable;
-import io.causeline.rules.Relation;
 import io.causeline.engine.plan.Slot;
+import io.causeline.rules.Relation;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * {@link Blindspot#MISSING_RECORDS}. These could lie on any side, so only their time counts. A count
- * of steps knows of them by itself.
+ * {@link Blindspot#MISSING_RECORDS}. These could lie on any side, so only their time counts. A
+ * count of steps knows of them by itself.
  */
 final class MissingRecords implements Hider {
   @Override

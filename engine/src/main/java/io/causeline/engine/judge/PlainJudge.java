@@ -6,7 +6,6 @@ import io.causeline.engine.judge.partition.Output;
 import io.causeline.engine.judge.partition.TriggerState;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
-import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
@@ -29,7 +28,6 @@ final class PlainJudge {
   private final QuickJudge quick;
   private final TriggerLifecycle lifecycle;
   private final Witnesses witnesses;
-  
 
   // Of the visit at hand.
   private long frontier;
@@ -42,7 +40,6 @@ final class PlainJudge {
     this.lifecycle = lifecycle;
     row = key.row;
     witnesses = new Witnesses(key);
-    
   }
 
   /** Returns whether it may be given the triggers of the row at hand. */

@@ -1,26 +1,26 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.plan.Answer;
-import java.util.function.BooleanSupplier;
 import io.causeline.engine.gap.Budget;
-import io.causeline.engine.order.Causes;
-import io.causeline.engine.plan.Check;
-import io.causeline.engine.order.Graph;
-import io.causeline.wire.Keys;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
-import io.causeline.engine.order.Order;
-import io.causeline.engine.plan.Route;
-import io.causeline.engine.state.Row;
-import io.causeline.engine.plan.Slot;
-import io.causeline.wire.Stamp;
-import java.util.function.Supplier;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Order;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
-import io.causeline.engine.plan.Way;
+import io.causeline.engine.state.Row;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows by walks that a {@link Blindspot} hides nothing from one trigger, and notes the answers.

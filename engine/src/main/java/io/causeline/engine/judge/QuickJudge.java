@@ -65,7 +65,7 @@ final class QuickJudge {
     row = key.row;
     values = new EncodedValues(key);
     orders = new Orders(key, false);
-    
+
     var stepWindow = new StepWindow(key, orders);
     absence = new Absence(key, orders, limits);
     counter = new RelationCounter(key, orders, stepWindow, lifecycle.outcomes, absence);

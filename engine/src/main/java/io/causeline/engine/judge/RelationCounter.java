@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import java.util.Objects;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
@@ -18,6 +17,7 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class RelationCounter {
   private final Row row;
   private final Orders orders;
   private final StepWindow stepWindow;
-  
+
   private final OutcomeWait outcomes;
   private final Absence absence;
   private final IntArrayList candidates = new IntArrayList();
@@ -55,14 +55,10 @@ final class RelationCounter {
   long work;
 
   RelationCounter(
-      Key key,
-      Orders orders,
-      StepWindow stepWindow,
-      OutcomeWait outcomes,
-      Absence absence) {
+      Key key, Orders orders, StepWindow stepWindow, OutcomeWait outcomes, Absence absence) {
     this.absence = absence;
     this.outcomes = outcomes;
-    
+
     this.key = key;
     this.orders = orders;
     this.stepWindow = stepWindow;

@@ -1,9 +1,9 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.plan.Check;
-import org.jspecify.annotations.Nullable;
-import io.causeline.rules.Relation;
 import io.causeline.engine.plan.Slot;
+import io.causeline.rules.Relation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A place and a time in which a verdict needs there to be no event that went unseen.
@@ -38,6 +38,4 @@ record Sought(
   boolean isOfSteps() {
     return slot == null;
   }
-
-  
 }

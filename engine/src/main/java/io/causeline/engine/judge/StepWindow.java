@@ -236,7 +236,8 @@ final class StepWindow {
     boolean resumes = count.doubt == null && count.through != 0;
     int room = trial.check.clause.withinSteps() - (resumes ? count.steps : 0);
     long from = resumes ? firstUncounted(trial, count) : earliestAfter(trial);
-    Steps.Found found = Steps.upTo(key.graph(), row.id(cell), trial.check.rule.services(), from, room + 1);
+    Steps.Found found =
+        Steps.upTo(key.graph(), row.id(cell), trial.check.rule.services(), from, room + 1);
     if (found.steps().size() <= room) {
       return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
     } else if (resumes && count.steps > 0) {

@@ -1,9 +1,6 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.loss.Doubt;
-import io.causeline.engine.order.LostNodes;
-import io.causeline.engine.order.Order;
-import io.causeline.engine.order.UnmonitoredEnds;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -11,8 +8,6 @@ import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Clause;
-import io.causeline.rules.Relation;
-import io.causeline.rules.Unmonitored;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -144,8 +139,6 @@ final class Trials {
     return ways.size() > found.size()
         && ways.stream().map(Arrays::asList).distinct().count() > found.size();
   }
-
-  
 
   private void extend(Trial bare, Way own) {
     Beginnings beginnings = new Beginnings(key, orders, bare);

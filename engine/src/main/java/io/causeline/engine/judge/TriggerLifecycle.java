@@ -81,7 +81,7 @@ final class TriggerLifecycle {
     Absence absence = new Absence(key, orders, limits);
     trials = new Trials(key, orders, absence);
     suspicion = new Suspicion(key, stepWindow);
-    
+
     counter = new RelationCounter(key, orders, stepWindow, outcomes, absence);
     judge = new Judge(key, orders, counter, stepWindow, absence);
     evidence = new Evidence(key, orders, new Ways(key, orders), absence);

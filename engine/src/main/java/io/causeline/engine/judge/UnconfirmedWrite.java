@@ -1,11 +1,11 @@
 package io.causeline.engine.judge;
 
-import java.util.function.BooleanSupplier;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.order.Persisted;
 import io.causeline.engine.plan.Slot;
-import io.causeline.engine.host.Timing;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link Blindspot#UNCONFIRMED_WRITE}. Such a {@code persists} is recorded when it is confirmed, so

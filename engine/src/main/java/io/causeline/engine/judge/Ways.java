@@ -63,7 +63,9 @@ final class Ways {
         key.graph().noteUndecidedInChain(count.through());
       }
       if (known) {
-        steps = Steps.upTo(key.graph(), count.last(), trial.check.rule.services(), from, count.steps()).steps();
+        steps =
+            Steps.upTo(key.graph(), count.last(), trial.check.rule.services(), from, count.steps())
+                .steps();
       } else if (ruling.verdict == Ruling.Verdict.VIOLATED) {
         // Suspects go without: they come in floods, and a loss makes each step cost a search.
         steps = possibleSteps(trial, from, ruling.closesAt);

@@ -1,8 +1,8 @@
 package io.causeline.monitor.leader;
 
-import io.causeline.engine.host.Timing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
