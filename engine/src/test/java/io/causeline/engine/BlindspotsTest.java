@@ -213,11 +213,12 @@ class BlindspotsTest {
     for (int at = 0; at < forms.size(); at++) {
 
       Tried.OfRule trial = tried.get(at);
+      RuleCounts counts = trial.counts();
       assertThat(trial.cannotBeJudged()).isNull();
       verdicts.add(
           new Verdicts(
               installed.get(at),
-              new Verdict(List.of(trial.held(), trial.violated()), trial.unchecked() > 0)));
+              new Verdict(List.of(counts.held(), counts.violated()), counts.unchecked() > 0)));
     }
     return verdicts;
   }
