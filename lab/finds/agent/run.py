@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [reported|decided|exact|refused]
+"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [reported|decided|exact|lines|refused]
 
 A case is cases/NAME.scala or NAME.java, with NAME.rules or else paid.rules, any JVM arguments in NAME.options,
 and its libraries in NAME.xml or else ../pom.xml.
@@ -11,6 +11,7 @@ A gap may stand in for a verdict. The last argument demands more:
     reported  no gap stands in for a report
     decided   no gap stands in for a verdict
     exact     no gap at all, one report within 10 s for each violation, and no other report
+    lines     each report's fork is at a line of the case
     refused   `rules check --classpath` refuses the rules too
 
 The exit code is 1 while the bug is there, 0 once it is gone, and 2 if the case could not be run.
@@ -19,6 +20,7 @@ The exit code is 1 while the bug is there, 0 once it is gone, and 2 if the case 
 import collections
 import os
 import pathlib
+import re
 import shutil
 import subprocess
 import sys
@@ -53,12 +55,10 @@ def build(source: pathlib.Path, work: pathlib.Path) -> list[str]:
     if source.suffix == ".java":
         compiler, main_class = ["javac", *libraries, "-encoding", "UTF-8"], "app.Main"
     else:
-        compiler, main_class = [
-            *QUICK_JAVA,
-            *libraries,
-            "scala.tools.nsc.Main",
-            "-usejavacp",
-        ], "Main"
+        scalac = ["scala.tools.nsc.Main"]
+        if any(work.glob("lib/scala3-compiler*")):
+            scalac = ["dotty.tools.dotc.Main", "-source:3.0-migration"]
+        compiler, main_class = [*QUICK_JAVA, *libraries, *scalac, "-usejavacp"], "Main"
     execute(*compiler, "-nowarn", "-d", work / "classes", source.with_stem("Support"), source)
     return ["-cp", f"{work}/classes:{work}/lib/*", main_class]
 
@@ -147,6 +147,14 @@ def blemishes(expected: list[list[str]], reports: list[dict], gaps: list[dict]) 
     ]
 
 
+def strange_forks(name: str, reports: list[dict]) -> list[str]:
+    """What `lines` forbids."""
+    texts = [it["standing"]["text"] for r in reports for it in r["events"] if "standing" in it]
+    if not texts:
+        give_up("no report has a fork")
+    return [text for text in texts if re.findall(r"([\w-]+)\.scala:\d+", text)[:1] != [name]]
+
+
 def is_refused(rules: pathlib.Path, class_path: str) -> bool:
     causeline("rules", "check", rules)
     check = causeline("rules", "check", rules, "--classpath", class_path, check=False)
@@ -181,6 +189,8 @@ def run(name, demand, cluster):
     reports, gaps = cluster.read("reports"), cluster.read("gaps")
     wrong = compare(expected, reports, gaps, demand)
     others = harm + blemishes(expected, reports, gaps) if demand == "exact" else []
+    if demand == "lines":
+        others = strange_forks(name, reports)
     for other in others[-5:]:
         print(other)
     return wrong + len(others)
@@ -188,7 +198,7 @@ def run(name, demand, cluster):
 
 def main():
     demand = " ".join(sys.argv[2:])
-    known = len(sys.argv) > 1 and demand in ("", "reported", "decided", "exact", "refused")
+    known = len(sys.argv) > 1 and demand in ("", "reported", "decided", "exact", "lines", "refused")
     if not known:
         print(__doc__)
         return 2

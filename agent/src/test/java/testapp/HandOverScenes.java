@@ -157,7 +157,7 @@ record HandOverScenes(ActorSystem system) {
   /** Polls, because a wait for the future would order this thread's later sends. */
   private static void awaitEnd(ActorRef actor, Object stop) throws InterruptedException {
     CompletionStage<Boolean> ended = Patterns.gracefulStop(actor, LONG, stop);
-    while (!ended.toCompletableFuture().isDone()) {
+    while (!Scene.isDone(ended.toCompletableFuture())) {
       Thread.sleep(1);
     }
   }

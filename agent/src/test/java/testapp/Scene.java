@@ -1,5 +1,6 @@
 package testapp;
 
+import org.apache.pekko.connector.Connector;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import java.util.List;
@@ -52,6 +53,11 @@ final class Scene {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** Whether a future is done, or a thread has ended. Unlike their own methods, it is no wait. */
+  static boolean isDone(Object work) {
+    return Connector.peek(work);
   }
 
   static Config config(String overrides) {

@@ -97,7 +97,7 @@ record WaitScenes(ActorSystem system, ActorRef sink, ActorRef echo) {
   }
 
   private static <T extends Future<?>> T whenDone(T future) throws InterruptedException {
-    while (!future.isDone()) {
+    while (!Scene.isDone(future)) {
       Thread.sleep(1);
     }
     return future;

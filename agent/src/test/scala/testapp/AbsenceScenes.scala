@@ -304,7 +304,7 @@ final class AbsenceScenes(shared: Shared) {
   private def systemAsked(): Unit = {
     val guardian = Behaviors.setup[Note] { _ => lastWords.add(mark()); Behaviors.stopped }
     val other = step(org.apache.pekko.actor.typed.ActorSystem(guardian, "brief", system.settings.config))
-    while (!other.whenTerminated.isCompleted) Thread.sleep(1)
+    while (!Scene.isDone(other.whenTerminated)) Thread.sleep(1)
     Claims.precedes(take(lastWords), step { fails(other.ask[Any](_ => Note.root("late"))(patience, system.toTyped.scheduler)); mark() })
   }
 

@@ -170,7 +170,7 @@ final class CompositionScenes(shared: Shared) {
     val sent = new LinkedBlockingQueue[Note]
     val early = new CompletableFuture[Object] {
       override def toCompletableFuture: CompletableFuture[Object] = {
-        if (!isDone) sent.add(finish(this, "early"))
+        if (!Scene.isDone(this)) sent.add(finish(this, "early"))
         this
       }
     }

@@ -309,7 +309,7 @@ final class ElementScenes(shared: Shared) {
     for (stage <- Seq(Flow[Future[Note]].mapAsync(4)(identity), Flow[Future[Note]].mapAsyncUnordered(4)(identity))) {
       def linked() = Future(Thread.sleep(5)).flatMap(_ => ask())
       val complete = List.fill(4)(linked())
-      while (!complete.forall(_.isCompleted)) Thread.sleep(1)
+      while (!complete.forall(Scene.isDone)) Thread.sleep(1)
       val futures = complete ++ List.fill(4)(answered()) ++ List.fill(8)(linked())
       val pairs = Await.result(Source(futures).via(stage).map(Seq(_) -> mark()).runWith(Sink.seq), patience)
       exactly((pairs.flatMap(_._1), pairs))

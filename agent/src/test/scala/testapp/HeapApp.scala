@@ -93,7 +93,7 @@ object HeapApp {
       val bulky = Doer.spawn(system, "unread", (_, context) => context.sender() ! bulk())
       List.fill(500) {
         val all = CompletableFuture.allOf(Patterns.ask(bulky, Note.root("ask"), java.time.Duration.ofSeconds(1)).toCompletableFuture)
-        while (!all.isDone) Thread.`yield`()
+        while (!Scene.isDone(all)) Thread.`yield`()
         all
       }
     }

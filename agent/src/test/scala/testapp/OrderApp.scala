@@ -80,7 +80,7 @@ final class Shared(val system: ActorSystem) {
   /** An ask whose reply has come, unread. */
   def answered(): Future[Note] = {
     val reply = ask()
-    while (!reply.isCompleted) Thread.sleep(1)
+    while (!Scene.isDone(reply)) Thread.sleep(1)
     reply
   }
 

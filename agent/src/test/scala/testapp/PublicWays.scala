@@ -7,7 +7,7 @@ import java.util.concurrent._
 object PublicWays {
   private val Tasks = Set[Class[_]](classOf[Runnable], classOf[Callable[_]], classOf[ForkJoinTask[_]], classOf[java.util.Collection[_]])
 
-  /** `getRawResult` is a plain getter of each subclass, as `isDone` is. */
+  /** `getRawResult` is a plain getter of each subclass. */
   private val NoWaits = Set("getClass", "getForkJoinTaskTag", "getNumberOfDependents", "getRawResult")
 
   /** Periodic tasks have moves of their own. */

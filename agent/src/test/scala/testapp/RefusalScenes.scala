@@ -60,7 +60,7 @@ final class RefusalScenes(shared: Shared) {
   private def stoppedSystem(): Unit = {
     val other = ActorSystem("stopped", system.settings.config)
     val stop = before(other.terminate())
-    while (!other.whenTerminated.isCompleted) Thread.sleep(1)
+    while (!Scene.isDone(other.whenTerminated)) Thread.sleep(1)
     Claims.precedes(stop, after(Try(other.actorOf(Props.empty)).isFailure))
   }
 

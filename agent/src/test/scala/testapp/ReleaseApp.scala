@@ -18,6 +18,7 @@ object ReleaseApp {
         case "client" => new PlayClientScenes(shared).playAll()
         case "cats" => new CatsScenes(shared).playAll()
         case "zio" => new ZioScenes(shared).playAll()
+        case "looks" => new LookScenes(shared).playAll()
         case "reactor" => new ReactorScenes(shared).playAll()
         case "joins" => new JoinScenes(shared).playAll()
         case "coroutines" => new CoroutineScenes(shared).playAll()

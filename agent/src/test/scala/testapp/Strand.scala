@@ -343,15 +343,15 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     val source = pick(known)
     val first = random.nextBoolean()
     val (done, take) = source.real match {
-      case task: java.util.concurrent.Future[_] if task.isDone && !task.isInstanceOf[Future[_]] && wayChooser.nextBoolean() =>
+      case task: java.util.concurrent.Future[_] if Scene.isDone(task) && !task.isInstanceOf[Future[_]] && wayChooser.nextBoolean() =>
         (true, () => PublicWays.call(task, anyWay(PublicWays.toRead(task, source.fails))))
       case future: Future[_] if mayBlock => (true, () => if (first) Await.result(future, Patience) else Await.ready(future, Patience))
-      case future: Future[_]             => (future.isCompleted, () => future.value)
-      case stage: CompletableFuture[_]   => (mayBlock || stage.isDone, () => if (first) stage.join() else stage.get())
-      case task: java.util.concurrent.Future[_] => (mayBlock || task.isDone, () => task.get())
+      case future: Future[_]             => (Scene.isDone(future), () => future.value)
+      case stage: CompletableFuture[_]   => (mayBlock || Scene.isDone(stage), () => if (first) stage.join() else stage.get())
+      case task: java.util.concurrent.Future[_] => (mayBlock || Scene.isDone(task), () => task.get())
       case other =>
         val thread = other.asInstanceOf[Thread]
-        (mayBlock || !thread.isAlive, () => thread.join())
+        (mayBlock || Scene.isDone(thread), () => thread.join())
     }
     if (done) {
       try take()
@@ -414,7 +414,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     val future = allowingFailure(PublicWays.give(pool, way, work)).flatten.map(_.asInstanceOf[java.util.concurrent.Future[_]])
     if (mayBlock) {
       for (task <- future) {
-        while (!task.isDone) LockSupport.parkNanos(100000)
+        while (!Scene.isDone(task)) LockSupport.parkNanos(100000)
         allowingFailure(PublicWays.call(task, anyWay(PublicWays.toRead(task, fails))))
       }
       past ++= body.ending.get.past
@@ -486,7 +486,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
         val call = by.past
         by.say(s"with $source")
         cell.follows = () => source.ending().map(end => end.copy(past = end.past ++ call))
-        by.isRelaying = !future(source).isCompleted
+        by.isRelaying = !Scene.isDone(future(source))
         promise.completeWith(future(source))
         by.isRelaying = false
       }))

@@ -179,7 +179,7 @@ final class StreamScenes(shared: Shared) {
       if (at == 0) replies.head
       else {
         gates(at - 1).success(())
-        while (!replies(at - 1).isCompleted) Thread.sleep(1)
+        while (!Scene.isDone(replies(at - 1))) Thread.sleep(1)
         Thread.sleep(20)
         if (at == replies.size - 1) gates.last.success(())
         replies(at)
@@ -207,7 +207,7 @@ final class StreamScenes(shared: Shared) {
     val source = mailbox.mapMaterializedValue { in =>
       val writer = new Thread(() => in ! early)
       Scene.startOutside(writer)
-      while (writer.isAlive) Thread.sleep(1)
+      while (!Scene.isDone(writer)) Thread.sleep(1)
     }
     Claims.causes(early, Await.result(source.map(_ => mark()).runWith(Sink.head), patience))
   }
@@ -229,7 +229,7 @@ final class StreamScenes(shared: Shared) {
     val before = new LinkedBlockingQueue[Note]
     val closer = new Thread(() => { before.add(mark()); switch.shutdown() })
     Scene.startOutside(closer)
-    while (closer.isAlive) Thread.sleep(1)
+    while (!Scene.isDone(closer)) Thread.sleep(1)
     val last = Source.never[Int].via(switch.flow).fold(0)(_ + _).map(_ => mark()).runWith(Sink.head)
     Claims.mayCause(take(before), Await.result(last, patience))
   }

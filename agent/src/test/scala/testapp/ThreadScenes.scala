@@ -120,7 +120,7 @@ final class ThreadScenes(shared: Shared) {
     val inside = take(marks)
     task.cancel(false)
     cancelled.countDown()
-    while (runner.isAlive) Thread.sleep(1)
+    while (!Scene.isDone(runner)) Thread.sleep(1)
     try task.get()
     catch { case _: CancellationException => Claims.notBefore(inside, mark()) }
   }

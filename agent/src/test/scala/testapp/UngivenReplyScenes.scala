@@ -23,7 +23,7 @@ final class UngivenReplyScenes(shared: Shared) {
   private def receivedOnce(attach: (Stage, AnyRef => Unit) => Any): Unit = {
     val used = new LinkedBlockingQueue[(Note, Note)]
     val asked = step(Patterns.ask(echo, Note.root("question"), java.time.Duration.ofSeconds(60)).toCompletableFuture)
-    while (!asked.isDone) Thread.sleep(1)
+    while (!Scene.isDone(asked)) Thread.sleep(1)
     step(attach(asked, it => used.add(it.asInstanceOf[Note] -> mark())))
     val (answer, after) = take(used)
     Claims.received(answer, 1)

@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import io.causeline.agent.weave.TaskConstructors;
 import io.causeline.agent.start.AllHooks;
 import io.causeline.agent.start.StackSites;
 import io.causeline.agent.trace.Node;
@@ -69,6 +70,7 @@ public final class Installer {
     try {
       new Weaver(AllHooks.list()).install(instrumentation);
       SendingCalls.install(instrumentation);
+      TaskConstructors.install(instrumentation);
       if (System.getProperty(GateRoll.PROPERTY) != null) {
         instrumentation.addTransformer(new TestRunners(), true);
       }

@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import io.causeline.wire.RecordKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.DataInputStream;
@@ -62,6 +63,15 @@ class HarmlessIT {
   void badOptionsAreNamedAndLeaveTheApplicationAlone() throws Exception {
     App.Result result = App.run(List.of("-javaagent:" + App.AGENT + "=monitor=x"), "StartingApp");
     assertThat(result.errors()).contains("not monitored", "unknown agent option 'monitor=x'");
+  }
+
+  @Test
+  void aPluginWhoseLoaderHidesTheAgentCanSend() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "plugin")), "PluginApp");
+      assertThat(result.errors()).doesNotContain("causeline");
+      assertThat(monitor.records().of(RecordKind.ROOT)).anyMatch(it -> it.message().equals("String"));
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -55,24 +56,34 @@ class OrderIT {
       assertThat(records.of(RecordKind.ASIDE))
           .map(aside -> aside.shape() == null ? null : aside.shape().unfollowedStage())
           .contains(ownStage, "StatefulMapConcat", "a long run of elements");
-      index(records);
-      Map<String, List<String[]>> byScenario =
-          result.output().stream()
-              .filter(line -> line.startsWith("CLAIM\t"))
-              .map(line -> line.split("\t"))
-              .collect(
-                  Collectors.groupingBy(
-                      claim -> claim[1].split("/")[0], LinkedHashMap::new, Collectors.toList()));
+      Map<String, List<String[]>> byScenario = claimsOf(result);
       assertThat(byScenario).containsKeys("twoSends", "inputStream");
       if (System.getProperty("skip") == null) {
         assertThat(byScenario).containsKeys("typedProbe", "httpFlow");
       }
-      return byScenario.entrySet().stream()
-          .map(
-              claims ->
-                  DynamicTest.dynamicTest(
-                      claims.getKey(), () -> claims.getValue().forEach(this::check)));
+      return testsOf(records, result);
     }
+  }
+
+  private static Map<String, List<String[]>> claimsOf(App.Result result) {
+    return result.output().stream()
+        .filter(line -> line.startsWith("CLAIM\t"))
+        .map(line -> line.split("\t"))
+        .collect(
+            Collectors.groupingBy(
+                claim -> claim[1].split("/")[0], LinkedHashMap::new, Collectors.toList()));
+  }
+
+  /** A test for each scenario. */
+  Stream<DynamicTest> testsOf(Records records, App.Result result) {
+    index(records);
+    Map<String, List<String[]>> byScenario = claimsOf(result);
+    assertThat(byScenario).isNotEmpty();
+    return byScenario.entrySet().stream()
+        .map(
+            claims ->
+                DynamicTest.dynamicTest(
+                    claims.getKey(), () -> claims.getValue().forEach(this::check)));
   }
 
   void checkAll(Records records, App.Result result) {
@@ -259,7 +270,20 @@ class OrderIT {
           default ->
               relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];
         };
-    assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + expected);
+    assertThat(claim[1] + " " + found)
+        .as(() -> sends.containsKey(claim[3]) ? pathBetween(first, sends.get(claim[3])) : "")
+        .isEqualTo(claim[1] + " " + expected);
+  }
+
+  /** One line for each record of a path, from its end. It is empty if there is none. */
+  private String pathBetween(Entry first, @Nullable Entry last) {
+    if (last == null || !isBefore(first, last)) {
+      return "";
+    }
+    Entry cause = byId.get(last.cause());
+    Entry earlier = cause != null && isBefore(first, cause) ? cause : byId.get(last.previous());
+    return "%n%s %s by %s".formatted(last.kind(), last.message(), last.actorId())
+        + pathBetween(first, earlier);
   }
 
   private boolean mayBeBefore(Entry first, Entry second) {

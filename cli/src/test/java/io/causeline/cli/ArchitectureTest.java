@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import java.lang.instrument.ClassFileTransformer;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -126,6 +128,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(parts("agent", forbidden))
+        .check(AGENT);
+  }
+
+  /** The base checks that a class's loader sees the agent. Without that, woven code throws. */
+  @Test
+  void everyTransformerHasTheSameBase() {
+    classes()
+        .that()
+        .implement(ClassFileTransformer.class)
+        .should()
+        .beAssignableTo("io.causeline.agent.weave.Transformer")
         .check(AGENT);
   }
 

@@ -112,6 +112,10 @@ public final class CatsHooks {
     }
   }
 
+  /** A fiber that goes to sleep may be made to fire a stranger's timer, which is due. */
+  @Hook(in = "cats.effect.unsafe.WorkStealingThreadPool", method = "sleepInternal")
+  public static final class SetTimer extends RunsForNobody {}
+
   /** A fiber that is running finds this flag later. */
   @Hook(in = FIBER, method = "*", at = "canceled=")
   public static final class CancelIoFiber {

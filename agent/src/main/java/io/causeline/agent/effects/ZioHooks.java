@@ -1,5 +1,7 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -59,6 +61,10 @@ public final class ZioHooks {
       Results.takeFrom(result);
     }
   }
+
+  /** Its constant message is every fiber's, whichever first needs it. */
+  @Hook(in = "zio.internal.FiberMessage$", method = "<clinit>")
+  public static final class MakeConstants extends RunsForNobody {}
 
   @Hook(in = FIBER, method = "setExitValue")
   public static final class EndZioFiber {

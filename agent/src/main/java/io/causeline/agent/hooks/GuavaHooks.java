@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.TaskOrigins;
@@ -58,7 +59,7 @@ public final class GuavaHooks {
   public static final class CompleteListenable {
     @OnMethodEnter
     public static void enter(@This Future<?> future, @MethodName String method) {
-      if (!future.isDone()) {
+      if (!Looks.isDone(future)) {
         GuavaFutures.complete((Noted) future, method.equals("cancel"));
       }
     }
@@ -149,6 +150,18 @@ public final class GuavaHooks {
     public static void enter(
         @FieldValue("executionList") Noted list, @FieldValue("delegate") Future<?> adapted) {
       GuavaFutures.adapt(list, adapted);
+    }
+  }
+
+  @Hook(
+      in = FUTURE,
+      method = {"isDone", "isCancelled"})
+  public static final class LookAtListenable {
+    @OnMethodExit
+    public static void exit(@This Noted future, @Return boolean isDone) {
+      if (isDone) {
+        GuavaFutures.look(future);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.trace.core.Waits;
@@ -278,6 +279,14 @@ public final class PoolHooks {
     @OnMethodExit
     public static void exit(@This Object scope) {
       Pools.awaited(scope);
+    }
+  }
+
+  @Hook(in = "java.util.TimerThread", method = Hook.CONSTRUCTOR)
+  public static final class NewTimer {
+    @OnMethodExit
+    public static void exit(@This Object thread) {
+      OneThread.registerTimer(thread);
     }
   }
 

@@ -1,5 +1,9 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.core.Threads;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.Tasks;
@@ -42,6 +46,26 @@ public final class ThreadHooks {
       if (Thread.currentThread().getClass().getName().equals(VIRTUAL)) {
         Tasks.endThread();
       }
+    }
+  }
+
+  /** Before JDK 17.0.8 this method is native, and cannot be hooked. */
+  @Hook(in = THREAD, method = "isAlive?")
+  public static final class LookAtThread {
+    @OnMethodExit
+    public static void exit(@This Thread thread, @Return boolean isAlive) {
+      // A thread that has not begun is not alive either, and has no completion.
+      if (!isAlive && Outcomes.get(thread) instanceof Completion) {
+        Looks.foundDone(thread);
+      }
+    }
+  }
+
+  @Hook(in = THREAD, method = "getState")
+  public static final class LookAtThreadsState {
+    @OnMethodExit
+    public static void exit(@This Thread thread, @Return Thread.State state) {
+      LookAtThread.exit(thread, state != Thread.State.TERMINATED);
     }
   }
 

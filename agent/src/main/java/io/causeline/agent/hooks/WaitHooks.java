@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Promises;
 import io.causeline.agent.trace.core.Waits;
@@ -77,7 +78,7 @@ public final class WaitHooks {
   public static final class Invoke {
     @OnMethodEnter
     public static void enter(@This Future<?> task) {
-      if (!task.isDone()) {
+      if (!Looks.isDone(task)) {
         Waits.made(task);
       }
     }
@@ -129,6 +130,37 @@ public final class WaitHooks {
     }
   }
 
+  @Hook(
+      in = {PROMISE, STAGE, TASK, FORKED},
+      method = {
+        "Promise#isCompleted",
+        "CompletableFuture#isDone",
+        "CompletableFuture#isCancelled",
+        "CompletableFuture#isCompletedExceptionally",
+        "Task#isDone",
+        "ForkJoinTask#isCompletedNormally",
+        "ForkJoinTask#isCompletedAbnormally"
+      })
+  public static final class LookAtFuture {
+    @OnMethodExit
+    public static void exit(@This Object future, @Return boolean isDone) {
+      if (isDone) {
+        Looks.foundDone(future);
+      }
+    }
+  }
+
+  @Hook(
+      in = {STAGE, TASK, FORKED},
+      method = "state",
+      neededWith = "java.util.concurrent.Future$State")
+  public static final class LookAtState {
+    @OnMethodExit
+    public static void exit(@This Object future, @Return Enum<?> state) {
+      LookAtFuture.exit(future, !state.name().equals("RUNNING"));
+    }
+  }
+
   @Hook(in = STAGE, method = "getNow")
   public static final class GetNow {
     @OnMethodEnter
@@ -168,7 +200,7 @@ public final class WaitHooks {
   public static final class JoinForked {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
-      if (task.isDone() && !task.isCancelled() && !(thrown instanceof TimeoutException)) {
+      if (Looks.isDone(task) && !task.isCancelled() && !(thrown instanceof TimeoutException)) {
         // A completer fails with its first part, and waits for no other.
         if (thrown instanceof ExecutionException && !(task instanceof CountedCompleter)) {
           Parts.failAll(task);

@@ -1,5 +1,7 @@
 package io.causeline.agent.start;
 
+import io.causeline.agent.trace.code.OwnCode;
+import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.core.CallSites;
 import io.causeline.recorder.base.Locator;
@@ -22,7 +24,7 @@ public final class StackSites implements Locator {
     for (StackTraceElement frame : new Throwable().getStackTrace()) {
       if (isForwarder(frame) || RUNNERS.stream().anyMatch(frame.getClassName()::contains)) {
         return Sites.NONE;
-      } else if (CallSites.isApplications(frame.getClassName())) {
+      } else if (!Libraries.isListed(frame.getClassName())) {
         return siteOf(frame);
       }
     }
@@ -32,7 +34,7 @@ public final class StackSites implements Locator {
   @Override
   public int ofFailure(Throwable failure) {
     for (StackTraceElement frame : stackOf(failure)) {
-      if (CallSites.isApplications(frame.getClassName())) {
+      if (!Libraries.isListed(frame.getClassName())) {
         return siteOf(frame);
       }
     }
@@ -44,14 +46,15 @@ public final class StackSites implements Locator {
     String helper = null;
     for (StackTraceElement frame : new Throwable().getStackTrace()) {
       String type = outermost(frame.getClassName());
-      if (helper == null && CallSites.isApplications(type)) {
+      if (helper == null && !Libraries.isListed(type)) {
         // What a pipe or a timer sends later has another stack than its site.
         if (siteOf(frame) != site || type.equals(outermost(actorClass))) {
           return Sites.NONE;
         }
         helper = type;
-      } else if (helper != null && !type.equals(helper) && CallSites.isApplications(type)) {
-        return siteOf(frame);
+      } else if (helper != null && !type.equals(helper) && !Libraries.isListed(type)) {
+        // An unknown library that calls the application back has no line of the user's.
+        return OwnCode.isBeside(type, helper) ? siteOf(frame) : Sites.NONE;
       } else if (helper != null && !type.equals(helper) && !onlyCallsOn(type)) {
         return Sites.NONE;
       }

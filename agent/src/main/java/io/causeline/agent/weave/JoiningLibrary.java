@@ -70,7 +70,7 @@ enum JoiningLibrary {
   /** Null if the class shares nothing, or if the node is now a gap. */
   byte @Nullable [] weave(@Nullable ClassLoader loader, String name, byte[] bytes) {
     try {
-      Target.checkSeesAgent(loader);
+      Transformer.checkSeesAgent(loader);
       return name.endsWith("Queue") && signalsDirectly
           ? SharedAccesses.makeRoom(bytes)
           : SharedAccesses.weave(bytes, signalsDirectly);

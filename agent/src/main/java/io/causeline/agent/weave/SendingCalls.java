@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.code.Libraries;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.causeline.agent.trace.core.CallSites;
@@ -21,7 +22,7 @@ import org.objectweb.asm.Type;
  * Makes each of the application's calls that send or persist tell {@link CallSites} its line. It
  * adds no field, method or branch. A class that it cannot read loads unchanged, and has no lines.
  */
-public final class SendingCalls implements ClassFileTransformer {
+public final class SendingCalls extends Transformer {
   private static final Pattern NOW =
       Pattern.compile(
           "(tell|\\$bang|\\$qmark|ask\\w*)(\\$extension\\d*)?|forward|publish|route|send|reply");
@@ -44,13 +45,9 @@ public final class SendingCalls implements ClassFileTransformer {
   }
 
   @Override
-  public byte @Nullable [] transform(
-      @Nullable ClassLoader loader,
-      @Nullable String name,
-      @Nullable Class<?> redefined,
-      @Nullable ProtectionDomain domain,
-      byte[] bytes) {
-    return loader == null || name == null || !CallSites.isApplications(name.replace('/', '.'))
+  byte @Nullable [] weave(
+      @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
+    return loader == null || Libraries.isListed(name.replace('/', '.'))
         ? null
         : weave(bytes);
   }

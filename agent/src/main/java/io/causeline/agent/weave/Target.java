@@ -55,7 +55,7 @@ final class Target {
   Attempt weave(
       @Nullable ClassLoader loader, byte[] bytes, boolean isLoaded, Predicate<String> has) {
     try {
-      checkSeesAgent(loader);
+      Transformer.checkSeesAgent(loader);
       ClassWeaver weaver = new ClassWeaver(bytes, isLoaded ? List.of() : grafts, sites);
       byte[] woven = weaver.weave();
       boolean fits = true;
@@ -94,13 +94,6 @@ final class Target {
             && Arrays.equals(trial.original(), bytes)
         ? trial.woven()
         : null;
-  }
-
-  /** Where the loader hides the agent, a rewritten class would fail to link. */
-  static void checkSeesAgent(@Nullable ClassLoader loader) throws ClassNotFoundException {
-    if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {
-      throw new LinkageError("its class loader has another copy of the agent");
-    }
   }
 
   /** As {@link Artifact#miss}, for all that the class was to get. */

@@ -18,7 +18,7 @@ import org.objectweb.asm.Type;
  * Makes test frameworks tell {@link RunningTests} of each test. It is installed only under {@code
  * gate}. Unlike a {@link Hook}, a method that is not found costs only the tests' names.
  */
-public final class TestRunners implements ClassFileTransformer {
+public final class TestRunners extends Transformer {
   private static final String TASK = "org/junit/platform/engine/support/hierarchical/NodeTestTask";
   private static final String DESCRIPTOR = "Lorg/junit/platform/engine/TestDescriptor;";
   private static final String OF_OBJECT = "(Ljava/lang/Object;)V";
@@ -78,13 +78,9 @@ public final class TestRunners implements ClassFileTransformer {
           SCALA_TEST);
 
   @Override
-  public byte @Nullable [] transform(
-      @Nullable ClassLoader loader,
-      @Nullable String name,
-      @Nullable Class<?> redefined,
-      @Nullable ProtectionDomain domain,
-      byte[] bytes) {
-    Runner runner = name == null ? null : BY_CLASS.get(name);
+  byte @Nullable [] weave(
+      @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
+    Runner runner = BY_CLASS.get(name);
     if (runner == null) {
       return null;
     }

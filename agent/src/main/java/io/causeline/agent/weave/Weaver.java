@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import java.lang.instrument.ClassFileTransformer;
@@ -28,7 +29,7 @@ import org.objectweb.asm.Type;
  * Rewrites the few classes that have hooks as they load. Any other costs a look at its name. A
  * {@link Release} that does not fit its hooks loads unchanged, and the node is then a gap.
  */
-public final class Weaver implements ClassFileTransformer {
+public final class Weaver extends Transformer {
   /** What is done to a class: by its name in the class file. */
   private final Map<String, Target> targets = new LinkedHashMap<>();
 
@@ -101,6 +102,7 @@ public final class Weaver implements ClassFileTransformer {
     }
     // A transformer cannot load a class that it needs for every class.
     UntestedModules.noteClass("", new byte[0]);
+    var unusedList = Libraries.isListed("");
     var unusedLibrary = JoiningLibrary.of(null, "");
     jvm = instrumentation;
     instrumentation.addTransformer(this);
@@ -121,19 +123,13 @@ public final class Weaver implements ClassFileTransformer {
   }
 
   @Override
-  public byte @Nullable [] transform(
-      @Nullable ClassLoader loader,
-      @Nullable String name,
-      @Nullable Class<?> redefined,
-      @Nullable ProtectionDomain domain,
-      byte[] bytes) {
-    if (name != null) {
-      UntestedModules.noteClass(name, bytes);
-    }
+  byte @Nullable [] weave(
+      @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
+    UntestedModules.noteClass(name, bytes);
     Target target = targets.get(name);
     byte[] hooked = target == null ? null : hook(loader, target, bytes);
-    JoiningLibrary library = name == null ? null : JoiningLibrary.of(loader, name);
-    if (name == null || library == null) {
+    JoiningLibrary library = JoiningLibrary.of(loader, name);
+    if (library == null) {
       return hooked;
     }
     byte[] shown = library.weave(loader, name, hooked == null ? bytes : hooked);
@@ -146,7 +142,7 @@ public final class Weaver implements ClassFileTransformer {
       return null;
     }
     byte[] tried = target.takeTried(loader, bytes);
-    return tried != null ? tried : weave(loader, target, bytes, false);
+    return tried != null ? tried : weaveWhole(loader, target, bytes, false);
   }
 
   /** The internal names of the classes that it rewrites, and of those that tell of their jars. */
@@ -158,17 +154,13 @@ public final class Weaver implements ClassFileTransformer {
     return targets.values().stream().filter(Target::isChanged).map(target -> target.name).toList();
   }
 
-  private ClassFileTransformer forLoaded(Set<Class<?>> types) {
-    return new ClassFileTransformer() {
+  private Transformer forLoaded(Set<Class<?>> types) {
+    return new Transformer() {
       @Override
-      public byte @Nullable [] transform(
-          @Nullable ClassLoader loader,
-          String name,
-          @Nullable Class<?> redefined,
-          @Nullable ProtectionDomain domain,
-          byte[] bytes) {
+      byte @Nullable [] weave(
+      @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
         Target target = types.contains(redefined) ? targets.get(name) : null;
-        return target == null ? null : weave(loader, target, bytes, true);
+        return target == null ? null : weaveWhole(loader, target, bytes, true);
       }
     };
   }
@@ -181,7 +173,7 @@ public final class Weaver implements ClassFileTransformer {
     return result;
   }
 
-  private static byte @Nullable [] weave(
+  private static byte @Nullable [] weaveWhole(
       @Nullable ClassLoader loader, Target target, byte[] bytes, boolean isLoaded) {
     Target.Attempt attempt = target.weave(loader, bytes, isLoaded, sign -> false);
     return attempt.fits() ? attempt.woven() : null;

@@ -88,7 +88,7 @@ public final class Authors {
   private static final int DEPENDS_ON_CONTENT = 3;
   private static final ClassBits AUTHORSHIP = ClassFacts.bits(Authors::authorshipOf);
 
-  private static final ClassFacts<Class<?>> NAMED = ClassFacts.from(Authors::findNamed);
+  private static final ClassFacts<Class<?>> NAMED = ClassFacts.from(Authors::learnNamed);
 
   private Authors() {}
 
@@ -245,6 +245,15 @@ public final class Authors {
   /** The class itself, or the one that stands for it if it has no name in any source. */
   public static Class<?> named(Class<?> type) {
     return NAMED.get(type);
+  }
+
+  /** Only an actor's kind is asked for, so it shows where the application's code lies. */
+  private static Class<?> learnNamed(Class<?> type) {
+    Class<?> named = findNamed(type);
+    if (!Libraries.isListed(named.getName())) {
+      OwnCode.add(named);
+    }
+    return named;
   }
 
   private static Class<?> findNamed(Class<?> type) {

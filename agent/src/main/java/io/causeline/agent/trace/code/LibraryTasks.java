@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.code;
 
+import java.util.concurrent.RunnableScheduledFuture;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.fields.StoredField;
@@ -64,6 +65,25 @@ public final class LibraryTasks {
       }
     }
     return found;
+  }
+
+  /** The task inside the wrappers of the JDK, the framework and Guava. */
+  public static Object unwrap(Object task) {
+    Object layer = task;
+    for (int left = DEPTH_MAX; left > 0; left--) {
+      Layout layout = LAYOUTS.get(layer.getClass());
+      Object inner = null;
+      for (int at = 0; layout.isKnown && inner == null && at < layout.inner.size(); at++) {
+        Object held = layout.inner.get(at).in(layer);
+        // A scheduled task holds itself, or the one that stands for it in the queue.
+        inner = held instanceof RunnableScheduledFuture ? null : held;
+      }
+      if (inner == null) {
+        break;
+      }
+      layer = inner;
+    }
+    return layer;
   }
 
   /** Whether the task is this future, or has held it since it was made. */

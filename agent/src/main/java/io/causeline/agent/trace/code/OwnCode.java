@@ -52,6 +52,12 @@ public final class OwnCode {
     return named.contains(FRAMEWORK) || !Collections.disjoint(ROOTS, named);
   }
 
+  /** Whether a class is in one of those root packages, or in that of this other class. */
+  public static boolean isBeside(String className, String other) {
+    String root = OwnClasses.rootOf(className.replace('.', '/'));
+    return ROOTS.contains(root) || root.equals(OwnClasses.rootOf(other.replace('.', '/')));
+  }
+
   /** By the members of the class, and of the one in whose source it stands. */
   private static Set<String> rootsNamedBy(Class<?> type) {
     List<Class<?>> named = new ArrayList<>();

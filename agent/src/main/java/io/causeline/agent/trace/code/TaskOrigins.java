@@ -11,28 +11,6 @@ import java.util.List;
 public final class TaskOrigins {
   public static final String GUAVA = "com.google.common.util.concurrent.";
 
-  /** Tasks that are a library's own, or that run a continuation which is set up already. */
-  private static final List<String> LIBRARIES =
-      List.of(
-          "java.util.concurrent.CompletableFuture$",
-          "java.util.concurrent.ThreadPerTaskExecutor$TaskRunner",
-          "java.lang.",
-          "jdk.",
-          "sun.",
-          "scala.concurrent.",
-          "org.apache.pekko.dispatch.",
-          "akka.dispatch.",
-          "io.causeline.agent.",
-          "io.aeron.",
-          "io.grpc.internal.",
-          "io.grpc.netty.",
-          "io.grpc.okhttp.",
-          "io.netty.",
-          "play.shaded.ahc.",
-          "org.agrona.",
-          "org.apache.kafka.",
-          "org.eclipse.jetty.");
-
   public enum Origin {
     LIBRARY,
     MAILBOX,
@@ -81,7 +59,7 @@ public final class TaskOrigins {
     // A thread that is given as a task is the application's way to hold one, and so is a proxy.
     if (type != Thread.class
         && !isProxy(type)
-        && Framework.startsWithAny(type.getName(), LIBRARIES)) {
+        && Framework.startsWithAny(type.getName(), Libraries.PLUMBING)) {
       return Framework.isA(type, "dispatch.Mailbox") ? Origin.MAILBOX : Origin.LIBRARY;
     } else if (Adapter.class.isAssignableFrom(type)) {
       return Origin.ADAPTER;

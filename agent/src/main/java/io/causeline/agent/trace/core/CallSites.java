@@ -11,23 +11,6 @@ import java.util.List;
  * will make that.
  */
 public final class CallSites {
-  private static final List<String> LIBRARIES =
-      List.of(
-          "org.apache.pekko.",
-          "akka.",
-          "java.",
-          "jdk.",
-          "sun.",
-          "scala.",
-          "org.apache.kafka.",
-          "io.grpc.",
-          "io.netty.",
-          "org.asynchttpclient.",
-          "play.",
-          "io.causeline.agent.",
-          "io.causeline.probe.",
-          "io.causeline.recorder.");
-
   /** Something that the framework makes for a later send or write. */
   public interface Sited {
     int causelineSite();
@@ -36,10 +19,6 @@ public final class CallSites {
   }
 
   private CallSites() {}
-
-  public static boolean isApplications(String className) {
-    return !Framework.startsWithAny(className, LIBRARIES);
-  }
 
   /** The application's woven code calls this before a call, and with no site after it. */
   @DontInline

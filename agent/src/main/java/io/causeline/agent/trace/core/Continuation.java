@@ -83,6 +83,9 @@ public final class Continuation {
 
   public boolean gaveTask;
 
+  /** Null unless it runs an executor's task. */
+  public @Nullable Object task;
+
   /** A library's task that may be anybody's, until it is in doubt. */
   private @Nullable Object librarysTask;
 
@@ -112,6 +115,7 @@ public final class Continuation {
 
   /** Call it before the task runs. */
   public void noteTask(Object task) {
+    this.task = task;
     LibraryTasks.Work work = LibraryTasks.workOf(task);
     librarysTask = work == LibraryTasks.Work.GIVERS ? null : task;
     runsUnseenQueue = work == LibraryTasks.Work.QUEUED_UNSEEN;
@@ -371,10 +375,15 @@ public final class Continuation {
 
   /** The same for completing a future, unless that came with the task from its giver. */
   public void beforeCompleting(Object future) {
-    Object task = librarysTask;
-    if (task != null && !isMadeByGiver(future) && !LibraryTasks.wasMadeWith(task, future)) {
+    Object doubted = librarysTask;
+    if (doubted != null && !isMadeByGiver(future) && !LibraryTasks.wasMadeWith(doubted, future)) {
       beforeHandingOn();
     }
+  }
+
+  /** Whether a continuation is running that this turn has set up. */
+  public boolean isSetUpIn(long turn) {
+    return setUp != null && setUp.turn == turn;
   }
 
   private boolean isMadeByGiver(Object future) {
@@ -556,6 +565,7 @@ public final class Continuation {
       holdsReply = false;
       bare = false;
       ranInside = null;
+      task = null;
       librarysTask = null;
       oweNoReply();
     }

@@ -223,6 +223,10 @@ public final class Frame extends OwnCarrier {
     return mode == Mode.ACTOR ? activation : null;
   }
 
+  public boolean isBareThread() {
+    return depth == 0;
+  }
+
   public boolean isFrameworks() {
     return mode == Mode.FRAMEWORK;
   }

@@ -70,8 +70,14 @@ public final class Frames extends PersistenceLane {
   /** Null unless the task that it runs is one of an executor that has no other thread. */
   public @Nullable OneThread oneThread;
 
+  /** The task that it runs for a thread pool, if that has no set-up. */
+  public @Nullable Object rootsTask;
+
   /** Null unless it is a thread pool's, and has run a task. */
   public @Nullable Employer employer;
+
+  /** Whether the agent itself is asking if a future is done; see {@link Looks}. */
+  boolean isLooking;
 
   /** False if none of its frames has had {@link Doubts} to settle since its task began. */
   public boolean hasDoubted;
@@ -178,6 +184,11 @@ public final class Frames extends PersistenceLane {
     return frames[depth];
   }
 
+  /** False if the thread surely runs no task. It builds no frame. */
+  public boolean mayBeInTask() {
+    return state == 0 && (depth > 0 || rootsTask != null);
+  }
+
   /** What the thread was doing when it began this frame. */
   public Frame below(Frame frame) {
     return frames[frame.depth - 1];
@@ -276,12 +287,21 @@ public final class Frames extends PersistenceLane {
     if (taken == null) {
       taken = new long[3 * TAKEN_KEPT];
     }
-    int at = 3 * (Long.hashCode(record + tick) & (TAKEN_KEPT - 1));
-    boolean news = taken[at] != turn || taken[at + 1] != record || taken[at + 2] != tick;
+    int at = placeOfTaken(record, tick);
+    boolean news = !hasTaken(turn, record, tick);
     taken[at] = turn;
     taken[at + 1] = record;
     taken[at + 2] = tick;
     return news;
+  }
+
+  boolean hasTaken(long turn, long record, long tick) {
+    int at = placeOfTaken(record, tick);
+    return taken != null && taken[at] == turn && taken[at + 1] == record && taken[at + 2] == tick;
+  }
+
+  private static int placeOfTaken(long record, long tick) {
+    return 3 * (Long.hashCode(record + tick) & (TAKEN_KEPT - 1));
   }
 
   /** Begins a pool's task on the bare thread. Inside another task it returns false. */

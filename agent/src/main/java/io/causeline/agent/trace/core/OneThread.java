@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.code.Workers;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
@@ -18,21 +19,21 @@ import org.jspecify.annotations.Nullable;
  * The tasks of an executor that can have only one thread. Each comes after those before it, and is
  * not caused by them. The link passes a strand of no actor's, so no {@code through} follows it.
  *
+ * <p>If an unknown library has made the executor, strangers may meet on it, or the application may
+ * rely on its order. A task then has an unknown past, as of the last one's end.
+ *
  * <p>Only that one thread uses an instance, unless a pool has just been made smaller.
  */
 public final class OneThread {
   private static final IdentityTable<OneThread> BY_EXECUTOR = new IdentityTable<>();
 
-  private static final Set<Class<?>> FACTORIES =
-      Set.of(Executors.class, ThreadPoolExecutor.class, ScheduledThreadPoolExecutor.class);
+  private static final IdentityTable<OneThread> BY_WORKER = new IdentityTable<>();
 
-  /** What else can lie between a pool's constructor and the code that wants the pool. */
-  private static final List<String> BETWEEN =
-      List.of(
-          "io.causeline.agent.",
-          "java.lang.invoke.",
-          "java.lang.reflect.",
-          "jdk.internal.reflect.");
+  /** Null for a worker, whose tasks all follow each other. */
+  private final @Nullable PoolMaker maker;
+
+  /** Whether it is unknown if the running task is promised to follow the earlier ones. */
+  private boolean isInDoubt;
 
   /** A pool with such a queue never grows past its core. */
   private final boolean hasEndlessQueue;
@@ -45,23 +46,29 @@ public final class OneThread {
 
   private @Nullable Completion followed;
 
-  private OneThread(boolean hasEndlessQueue) {
+  private OneThread(@Nullable PoolMaker maker, boolean hasEndlessQueue) {
+    this.maker = maker;
     this.hasEndlessQueue = hasEndlessQueue;
   }
 
-  /** Notes a new pool. One that the JDK or an I/O library makes for itself serves everybody. */
+  /** Notes a new pool. */
   public static void register(Object pool, BlockingQueue<?> queue) {
-    Class<?> maker = Threads.firstCaller(type -> !isPartOfMaking(type)).orElse(Object.class);
-    if (TaskOrigins.isApplicationsCode(maker) || Framework.owns(maker)) {
-      boolean endless =
-          queue.getClass().getClassLoader() == null
-              && queue.remainingCapacity() > Integer.MAX_VALUE / 2;
-      BY_EXECUTOR.update(pool, none -> new OneThread(endless));
-    }
+    register(
+        pool,
+        queue.getClass().getClassLoader() == null
+            && queue.remainingCapacity() > Integer.MAX_VALUE / 2);
   }
 
-  private static boolean isPartOfMaking(Class<?> type) {
-    return FACTORIES.contains(type) || Framework.startsWithAny(type.getName(), BETWEEN);
+  /** Notes the thread of a new {@code java.util.Timer}. */
+  public static void registerTimer(Object thread) {
+    register(thread, true);
+  }
+
+  private static void register(Object executor, boolean hasEndlessQueue) {
+    PoolMaker maker = PoolMaker.running();
+    if (maker.order() != PoolMaker.Order.NONE) {
+      BY_EXECUTOR.update(executor, none -> new OneThread(maker, hasEndlessQueue));
+    }
   }
 
   public static @Nullable OneThread of(Object pool) {
@@ -73,10 +80,18 @@ public final class OneThread {
     return pool.getMaximumPoolSize() == 1 || (pool.getCorePoolSize() == 1 && hasEndlessQueue);
   }
 
-  /** That of the running thread, which is a {@code java.util.Timer}'s. */
-  public static OneThread ofTimer() {
-    return Objects.requireNonNull(
-        BY_EXECUTOR.update(Thread.currentThread(), old -> old == null ? new OneThread(true) : old));
+  /** The tasks that this one follows, if there are any. Call it as the task begins. */
+  public @Nullable OneThread queueOf(Object task) {
+    PoolMaker.Order order = Objects.requireNonNull(maker).order();
+    Object worker = order == PoolMaker.Order.BY_WORKER ? Workers.of(task) : Workers.ONLY;
+    isInDoubt = order == PoolMaker.Order.UNKNOWN || worker == null;
+    if (worker == null || worker == Workers.ONLY) {
+      return this;
+    } else if (worker == Workers.NONE) {
+      return null;
+    }
+    OneThread known = BY_WORKER.get(worker);
+    return known != null ? known : BY_WORKER.update(worker, none -> new OneThread(null, true));
   }
 
   /** Notes that a task begins in this frame. */
@@ -90,7 +105,7 @@ public final class OneThread {
   public void precede(Frame frame) {
     Completion earlier = ended;
     if (earlier != null) {
-      Completion link = Folds.apart(earlier);
+      Completion link = isInDoubt ? earlier : Folds.apart(earlier);
       Node.recorder().waited(frame.context, BuiltIn.COMPLETION, link.record, link.tick);
       follower = frame;
       followed = earlier;
@@ -105,6 +120,11 @@ public final class OneThread {
     if (follower == frame) {
       follower = null;
       followed = null;
+    }
+    if (isInDoubt) {
+      // One unknown past holds all that has ended.
+      ended = frame.hasOwnPast() ? Completion.unknownNow() : earlier;
+      return;
     }
     Completion own = frame.mode == Frame.Mode.LOST ? Completion.unknownNow() : frame.pastSoFar();
     for (Completion send = own; send != null; send = send.also) {

@@ -146,7 +146,7 @@ public final class Outcomes {
   private static @Nullable Completion ofTask(Object task) {
     Object note = get(task);
     return note instanceof Completion
-            || (task instanceof Future<?> done && done.isDone() && !done.isCancelled())
+            || (task instanceof Future<?> done && Looks.isDone(done) && !done.isCancelled())
         ? meaningOf(task, note)
         : null;
   }

@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.core;
 
+import java.util.stream.Stream;
+import java.util.function.Function;
+import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Ticks;
 import io.causeline.agent.trace.code.OwnCode;
@@ -22,10 +25,6 @@ public final class Threads {
           () ->
               StackWalker.getInstance(
                   Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES)));
-
-  /** Libraries that start their workers themselves, when somebody first needs one. */
-  private static final List<String> OWN_WORKERS =
-      List.of("kotlinx.coroutines.", "cats.effect.", "zio.");
 
   /** A thread begins its task only when it first needs a frame, but its time runs from here. */
   private record Started(SetUp setUp, int tick, @Nullable Object task) {}
@@ -72,7 +71,7 @@ public final class Threads {
 
   /** Notes that the code which is making an actor system is the application's own. */
   public static void noteSystemsMaker() {
-    firstCaller(TaskOrigins::isApplicationsCode).ifPresent(OwnCode::add);
+    firstCaller(type -> !Libraries.isListed(type.getName())).ifPresent(OwnCode::add);
   }
 
   /** The innermost class on the running thread's stack that passes this test. */
@@ -81,13 +80,18 @@ public final class Threads {
         frames -> frames.<Class<?>>map(StackFrame::getDeclaringClass).filter(wanted).findFirst());
   }
 
+  /** Works something out from the running thread's stack, which begins with the innermost call. */
+  public static <T> T walk(Function<Stream<StackFrame>, T> reader) {
+    return CALLERS.walk(reader);
+  }
+
   /** Null for a known pool, whose thread is no task of whoever happened to need it first. */
   private static @Nullable Class<?> starter() {
     return CALLERS
         .walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
         .map(StackFrame::getDeclaringClass)
         .filter(TaskOrigins::isApplicationsCode)
-        .filter(type -> !Framework.startsWithAny(type.getName(), OWN_WORKERS))
+        .filter(type -> !Libraries.hasFibers(type.getName()))
         .orElse(null);
   }
 

@@ -45,9 +45,7 @@ public final class Waits {
     if (frame.resultFrom() == future || !frame.isRecorded()) {
       return;
     }
-    long maker = Outcomes.noted(future).causelineMaker();
-    // If no hook has seen the future at all, its unknown completion may be a cause too.
-    boolean made = maker == frame.turn() || (maker == 0 && Outcomes.get(future) == null);
+    boolean made = isMadeIn(frame, future);
     for (Completion send = Outcomes.of(future); send != null; send = send.also) {
       if (send.awaitsReceiver()
           && frame.continuation.follows(send)
@@ -64,6 +62,25 @@ public final class Waits {
         && frame.traced.elements instanceof RunsStream stream) {
       stream.noteRead(future, made);
     }
+  }
+
+  /** If no hook has seen the future at all, its unknown completion may be a cause too. */
+  static boolean isMadeIn(Frame frame, Object future) {
+    long maker = Outcomes.noted(future).causelineMaker();
+    return maker == frame.turn() || (maker == 0 && Outcomes.get(future) == null);
+  }
+
+  /** Whether the frame is known to come after all these sends. */
+  static boolean hasTaken(Frame frame, Completion sends) {
+    for (Completion send = sends; send != null; send = send.also) {
+      if (send.hasPast()
+          && !follows(frame, send)
+          && !frame.stack.hasTaken(frame.turn(), send.record, keyOf(send.record, send.tick, true))
+          && !frame.stack.hasTaken(frame.turn(), send.record, keyOf(send.record, send.tick, false))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Puts what the frame does from now on after these sends, which do not cause it. */
@@ -104,14 +121,17 @@ public final class Waits {
   }
 
   /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
-  private static boolean follows(Frame frame, Completion send) {
+  static boolean follows(Frame frame, Completion send) {
     return send.turn == frame.turn() || frame.continuation.follows(send);
   }
 
   /** False if this turn is known to have taken the send already, or one that orders as much. */
   public static boolean isNews(Frame frame, long record, long tick, boolean causes) {
-    return frame.stack.isNews(
-        frame.turn(), record, causes ? ~tick : Stamp.isRecord(record) ? 0 : tick);
+    return frame.stack.isNews(frame.turn(), record, keyOf(record, tick, causes));
+  }
+
+  private static long keyOf(long record, long tick, boolean causes) {
+    return causes ? ~tick : Stamp.isRecord(record) ? 0 : tick;
   }
 
   /**

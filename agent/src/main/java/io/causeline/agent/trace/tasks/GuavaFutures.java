@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
@@ -120,7 +121,7 @@ public final class GuavaFutures {
     if (source instanceof Noted known) {
       noted.causelineSwap(null, new Delegation(noted, told, known));
     } else {
-      noted.causelineSwap(null, source.isDone() ? told : Completion.both(told, Completion.UNKNOWN));
+      noted.causelineSwap(null, Looks.isDone(source) ? told : Completion.both(told, Completion.UNKNOWN));
     }
   }
 
@@ -128,7 +129,7 @@ public final class GuavaFutures {
   public static void adapt(Noted listeners, Future<?> source) {
     if (source instanceof Noted known) {
       listeners.causelineSwap(null, new Delegation(listeners, null, known));
-    } else if (source.isDone()) {
+    } else if (Looks.isDone(source)) {
       listeners.causelineSwap(null, Completion.UNKNOWN);
     }
   }
@@ -141,6 +142,14 @@ public final class GuavaFutures {
     var unused = completionOf(future);
     if (!isCacheInUnsettledStep()) {
       Waits.read(future);
+    }
+  }
+
+  /** Notes that the running code has found a future done. */
+  public static void look(Noted future) {
+    if (Looks.counts(future)) {
+      var unused = completionOf(future);
+      Looks.follow(future);
     }
   }
 

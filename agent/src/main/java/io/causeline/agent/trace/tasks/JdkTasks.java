@@ -41,7 +41,8 @@ public final class JdkTasks {
 
   /** Tasks with no set-up are the thread's own: each follows the last, as runs of one task do. */
   public static void beginOnTimer(Object task, boolean periodic) {
-    OneThread timer = TaskOrigins.isApplicationsCode(task.getClass()) ? OneThread.ofTimer() : null;
+    OneThread tasks = OneThread.of(Thread.currentThread());
+    OneThread timer = tasks == null ? null : tasks.queueOf(task);
     Frames.current().oneThread = timer;
     if (begin(task) == null) {
       Frame root = Frame.beginRoot(Thread.currentThread().getName());

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.Adapter;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Noted;
@@ -86,7 +87,7 @@ public final class Tasks {
   /** Notes that a task has left a pool's queue, and may come back from anyone. */
   public static void discard(Object pool, Object task) {
     if (task instanceof FutureTask<?> future && Outcomes.get(future) instanceof SetUp setUp) {
-      if (!future.isDone()) {
+      if (!Looks.isDone(future)) {
         Outcomes.noted(future).causelineSwap(setUp, SetUp.unknownUntilItRuns());
       }
     } else if (TaskOrigins.isApplications(task)) {
@@ -98,7 +99,7 @@ public final class Tasks {
   public static @Nullable SetUp takeBack(Object pool, Object task) {
     if (task instanceof FutureTask<?> future) {
       Object note = Outcomes.get(future);
-      if (note != null || future.isDone() || task instanceof ScheduledFuture) {
+      if (note != null || Looks.isDone(future) || task instanceof ScheduledFuture) {
         // It may be a root's that was cancelled, or that another has given too.
         RootTasks.take(pool, task);
         return note instanceof SetUp setUp ? setUp : null;
@@ -129,11 +130,14 @@ public final class Tasks {
             && stack.employer.isApplications()
             && (task instanceof Callback || task instanceof AsynchronousCompletionTask);
     OneThread tasks = stack.employer.tasks();
-    OneThread executor = tasks != null && tasks.isAlone((ThreadPoolExecutor) pool) ? tasks : null;
+    OneThread executor = tasks != null && tasks.isAlone((ThreadPoolExecutor) pool) ? tasks.queueOf(task) : null;
     stack.oneThread = executor;
     if (setUp != null) {
       Continuation.beginTask(setUp, task);
-    } else if (executor != null) {
+      return;
+    }
+    stack.rootsTask = task;
+    if (executor != null) {
       executor.begin(Frames.current().top());
     }
   }
@@ -143,6 +147,9 @@ public final class Tasks {
   public static Frames awaitPooled() {
     Frames stack = Frames.current();
     stack.startAfresh();
+    if (stack.rootsTask != null) {
+      stack.rootsTask = null;
+    }
     stack.accounting++;
     return stack;
   }
@@ -248,7 +255,7 @@ public final class Tasks {
     }
     Frame frame = Frames.current().top();
     // A task that was cancelled may still run to its end, which nobody then waits for.
-    if (!(task instanceof Future<?> future && future.isDone())) {
+    if (!(task instanceof Future<?> future && Looks.isDone(future))) {
       frame.continuation.beforeCompleting(task);
       add(Outcomes.noted(task), Completion.send(frame, result));
     }
@@ -302,7 +309,8 @@ public final class Tasks {
 
   /** A root that wakes a library's executor is not the only one whose tasks that will run. */
   private static @Nullable SetUp orUnknown(@Nullable SetUp given, Object task) {
-    return given == null && LibraryTasks.runsUnseenQueue(task) ? SetUp.unknown() : given;
+    boolean isUnknown = (given == null && LibraryTasks.runsUnseenQueue(task)) || Givers.mayBeAnothers(task);
+    return isUnknown ? SetUp.unknown() : given;
   }
 
   /** Whether the task is of a class that the application may look for, and no wrapper. */

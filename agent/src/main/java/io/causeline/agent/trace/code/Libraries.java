@@ -1,0 +1,74 @@
+package io.causeline.agent.trace.code;
+
+import java.util.List;
+import io.causeline.agent.trace.Framework;
+/** The libraries that the agent knows, by the beginnings of their classes' names. */
+public final class Libraries {
+  /** Their tasks are their own, or run a continuation which is set up already. */
+  static final List<String> PLUMBING =
+      List.of(
+          "java.util.concurrent.CompletableFuture$",
+          "java.util.concurrent.ThreadPerTaskExecutor$TaskRunner",
+          "java.lang.",
+          "jdk.",
+          "sun.",
+          "scala.concurrent.",
+          "org.apache.pekko.dispatch.",
+          "akka.dispatch.",
+          "io.causeline.agent.",
+          "io.aeron.",
+          "io.grpc.internal.",
+          "io.grpc.netty.",
+          "io.grpc.okhttp.",
+          "io.netty.",
+          "play.shaded.ahc.",
+          "org.agrona.",
+          "org.apache.kafka.",
+          "org.eclipse.jetty.");
+
+  /** These start their workers themselves, when somebody first needs one. */
+  private static final List<String> FIBERS = List.of("kotlinx.coroutines.", "cats.effect.", "zio.");
+
+  /** Their tasks run the application's functions. */
+  private static final List<String> PIPELINES =
+      List.of(
+          TaskOrigins.GUAVA,
+          "io.grpc.",
+          "io.reactivex.",
+          "io.smallrye.mutiny.",
+          "io.vertx.core.",
+          "monix.",
+          "org.asynchttpclient.",
+          "play.",
+          "reactor.core.",
+          "rx.internal.",
+          "rx.observers.");
+
+  /** The languages, and the frameworks that are watched. */
+  private static final List<String> FOUNDATIONS =
+      List.of(
+          "java.",
+          "scala.",
+          "kotlin.",
+          "cats.",
+          "org.apache.pekko.",
+          "akka.",
+          "io.causeline.probe.",
+          "io.causeline.recorder.");
+
+  private Libraries() {}
+
+  public static boolean isListed(String className) {
+    return Framework.startsWithAny(className, FOUNDATIONS)
+        || Framework.startsWithAny(className, PLUMBING)
+        || runsApplicationsWork(className);
+  }
+
+  public static boolean runsApplicationsWork(String className) {
+    return hasFibers(className) || Framework.startsWithAny(className, PIPELINES);
+  }
+
+  public static boolean hasFibers(String className) {
+    return Framework.startsWithAny(className, FIBERS);
+  }
+}

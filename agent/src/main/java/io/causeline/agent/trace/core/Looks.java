@@ -1,0 +1,100 @@
+package io.causeline.agent.trace.core;
+
+import java.util.concurrent.Future;
+import java.util.Set;
+import java.util.List;
+import java.lang.StackWalker.StackFrame;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.Framework;
+/**
+ * A look that finds a future done, or a thread ended, orders as a wait does. It reads no result, so
+ * it receives no reply. The listed libraries look for their own ends, such as whether to call a
+ * listener at once, and let nobody know: that orders nothing.
+ */
+public final class Looks {
+  /** What a wrapper calls the methods by which it passes a look on. */
+  private static final Set<String> METHODS =
+      Set.of(
+          "isDone",
+          "isCompleted",
+          "isCompletedNormally",
+          "isCompletedAbnormally",
+          "isCompletedExceptionally",
+          "isCancelled",
+          "state",
+          "isAlive",
+          "getState");
+
+  private static final List<String> REFLECTION =
+      List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
+
+  private Looks() {}
+
+  /** Notes that the running code has found a future done. */
+  @DontInline
+  public static void foundDone(Object future) {
+    if (counts(future)) {
+      follow(future);
+    }
+  }
+
+  /** Whether the running code's look at a complete future may add to its past. */
+  public static boolean counts(Object future) {
+    Object note = Outcomes.get(future);
+    if (note == null
+        ? !Outcomes.needsNote(future)
+        : note == Outcomes.NO_PAST || note instanceof SetUp || (note instanceof Completion sends && sends.pastless)) {
+      return false;
+    }
+    Frame frame = Frames.current().top();
+    return !frame.stack.isLooking
+        && frame.isRecorded()
+        && !OwnFutures.isPutOffHere(note)
+        && !(note instanceof Completion sends && Waits.hasTaken(frame, sends))
+        && !isLibrarys();
+  }
+
+  /** Call it if the look {@link #counts}. */
+  public static void follow(Object future) {
+    Frame frame = Frames.current().top();
+    boolean made = Waits.isMadeIn(frame, future);
+    for (Completion send = Outcomes.of(future); send != null; send = send.also) {
+      if (send.hasPast()
+          && !Waits.follows(frame, send)
+          && Waits.isNews(frame, send.record, send.tick, made)) {
+        Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", made);
+      }
+    }
+  }
+
+  /** The agent's own look, which is spared the search for its caller. */
+  public static boolean isDone(Future<?> future) {
+    Frames stack = Frames.withLane();
+    boolean wasLooking = stack.isLooking;
+    stack.isLooking = true;
+    try {
+      return future.isDone();
+    } finally {
+      stack.isLooking = wasLooking;
+    }
+  }
+
+  private static boolean isLibrarys() {
+    return Threads.walk(
+        frames ->
+            frames
+                .dropWhile(frame -> !METHODS.contains(frame.getMethodName()))
+                .dropWhile(Looks::passesOn)
+                .findFirst()
+                .map(frame -> Whose.of(frame.getDeclaringClass()) == Whose.LISTED)
+                .orElse(true));
+  }
+
+  private static boolean passesOn(StackFrame frame) {
+    return Whose.of(frame.getDeclaringClass()) == Whose.LISTED
+        && (METHODS.contains(frame.getMethodName())
+            || Framework.startsWithAny(frame.getClassName(), REFLECTION));
+  }
+}

@@ -1,0 +1,74 @@
+package testapp
+
+import com.google.common.util.concurrent.{MoreExecutors, SettableFuture}
+import java.util.concurrent.{CompletableFuture, ExecutorService, Executors, ForkJoinPool, Future}
+import scala.concurrent.{Await, ExecutionContext}
+
+/** A look that finds work done is a wait, and one that finds it open is not. */
+final class LookScenes(shared: Shared) {
+  import shared._
+
+  private val heard = new Marks(shared)
+  private val (pool, forks) = (Executors.newCachedThreadPool(), new ForkJoinPool(2))
+
+  private def failing(work: Runnable): Runnable = () => { work.run(); throw new IllegalStateException("as planned") }
+  private def submit(to: ExecutorService)(work: Runnable): Future[_] = to.submit(work)
+  private def thread(work: Runnable): Thread = { val made = new Thread(work); made.start(); made }
+  private def way[T](name: String, start: Runnable => T)(isDone: T => Boolean) =
+    name -> { (work: Runnable) => val begun = start(work); () => isDone(begun) }
+
+  private val ways = List(
+    way("task", submit(pool))(_.isDone),
+    way("failedTask", work => submit(pool)(failing(work)))(_.isDone),
+    way("reflected", submit(pool))(classOf[Future[_]].getMethod("isDone").invoke(_) == true),
+    way("stage", CompletableFuture.runAsync(_, pool))(_.isDone),
+    way("derivedStage", CompletableFuture.runAsync(_, pool).thenApply[String](_ => ""))(_.isDone),
+    way("failedStage", work => CompletableFuture.runAsync(failing(work), pool))(_.isCompletedExceptionally),
+    way("cancelledStage", { work =>
+      val stage = new CompletableFuture[String]
+      pool.execute { () => work.run(); stage.cancel(false) }
+      stage
+    })(_.isCancelled),
+    way("forked", forks.submit(_: Runnable))(_.isDone),
+    way("forkedNormally", forks.submit(_: Runnable))(_.isCompletedNormally),
+    way("forkedAbnormally", work => forks.submit(failing(work)))(_.isCompletedAbnormally),
+    way("scala", work => scala.concurrent.Future(work.run())(ExecutionContext.global))(_.isCompleted),
+    way("scalaFlatMap", work => scala.concurrent.Future.delegate(scala.concurrent.Future(work.run())(system.dispatcher))(system.dispatcher))(_.isCompleted),
+    way("guava", submit(MoreExecutors.listeningDecorator(pool)))(_.isDone),
+    way("guavaSettable", { work =>
+      val result = SettableFuture.create[String]()
+      pool.execute { () => work.run(); result.set("") }
+      result
+    })(_.isDone),
+    way("threadsState", thread)(_.getState == Thread.State.TERMINATED)) ++
+    Option.unless(java.lang.reflect.Modifier.isNative(classOf[Thread].getMethod("isAlive").getModifiers))(way("thread", thread)(!_.isAlive))
+
+  def playAll(): Unit = {
+    for ((name, start) <- ways) play(s"look-$name") {
+      val gate = new java.util.concurrent.CountDownLatch(1)
+      val (sent, early, late) = step {
+        val isDone = start { () => heard.add(); gate.await() }
+        val sent = heard.next()
+        require(!isDone())
+        val early = mark()
+        gate.countDown()
+        while (!isDone()) Thread.sleep(1)
+        (sent, early, mark())
+      }
+      Claims.notBefore(sent, early)
+      Claims.before(sent, late)
+    }
+    play("look-receivesNoReply") {
+      val (reply, after) = step { val asked = ask(); while (!asked.isCompleted) Thread.sleep(1); (asked, mark()) }
+      val answer = Await.result(reply, patience)
+      Claims.before(answer, after)
+      Claims.received(answer, 1)
+      Claims.receivedBefore(answer, mark())
+    }
+    play("look-ofALibrary") {
+      val result = SettableFuture.create[String]()
+      val completion = step { val note = mark(); result.set(""); note }
+      Claims.notBefore(completion, step { require(Scene.isDone(result)); mark() })
+    }
+  }
+}

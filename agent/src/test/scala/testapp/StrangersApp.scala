@@ -1,0 +1,109 @@
+package testapp
+
+import cats.effect.IO
+import cats.effect.unsafe.implicits.global
+import com.google.common.util.concurrent.{Futures, MoreExecutors}
+import io.reactivex.rxjava3.core.{Completable, Observable}
+import io.reactivex.rxjava3.schedulers.{Schedulers => Rx}
+import io.smallrye.mutiny.Uni
+import java.time.Duration.ofMillis
+import java.util.concurrent.TimeUnit.MILLISECONDS
+import java.util.concurrent.{CompletableFuture, Executors, LinkedBlockingQueue}
+import org.apache.pekko.actor.ActorSystem
+import reactor.core.publisher.{Flux, Mono}
+import reactor.core.scheduler.Schedulers
+import scala.concurrent.duration.DurationInt
+import scala.concurrent.{ExecutionContext, Future}
+import scala.util.Random
+import testlibrary.Dispatchers
+import zio.{Runtime, Unsafe, ZIO}
+
+/** Flows that share nothing but a library. Each sends a note, goes through some hops, and sends another. */
+object StrangersApp {
+  private val Flows = 6
+
+  /** @param isFollowed whether a flow's past must still be known after it */
+  private final case class Hop(name: String, isFollowed: Boolean = true)(val run: Runnable => Any)
+
+  private def zio(name: String, pause: => ZIO[Any, Any, Any]) =
+    Hop(s"zio-$name")(work => Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.fork(pause.flatMap(_ => ZIO.succeed(work.run())))))
+  private def cats(name: String, pause: => IO[Any]) = Hop(s"cats-$name")(work => pause.flatMap(_ => IO(work.run())).unsafeRunAndForget())
+  private def reactor(name: String, pause: => Flux[_]) = Hop(s"reactor-$name")(work => pause.subscribe(_ => work.run()))
+  private def rx(name: String, pause: => Completable) = Hop(s"rx3-$name")(work => pause.subscribe(() => work.run()))
+  private lazy val guavas = MoreExecutors.listeningDecorator(Executors.newScheduledThreadPool(2))
+
+  /** No library is used before its first flow, so that flow's code runs the static initialisers. */
+  private def hops(system: ActorSystem) = Vector(
+    zio("yield", ZIO.yieldNow),
+    zio("sleep", ZIO.sleep(ofMillis(1))),
+    zio("timeout", ZIO.never.timeout(ofMillis(1))),
+    zio("blocking", ZIO.attemptBlocking(())),
+    cats("cede", IO.cede),
+    cats("sleep", IO.sleep(1.milli)),
+    cats("timeout", IO.never[Unit].timeoutTo(1.milli, IO.unit)),
+    cats("blocking", IO.blocking(())),
+    reactor("delay", Mono.delay(ofMillis(1)).flux),
+    reactor("interval", Flux.interval(ofMillis(1)).take(1)),
+    reactor("parallel", Flux.just(1).hide.publishOn(Schedulers.parallel)),
+    reactor("elastic", Flux.just(1).hide.subscribeOn(Schedulers.boundedElastic)),
+    rx("timer", Completable.timer(1, MILLISECONDS)),
+    rx("io", Completable.complete.subscribeOn(Rx.io)),
+    rx("computation", Observable.just(1).observeOn(Rx.computation).ignoreElements),
+    rx("delay", Observable.empty[Int].delay(1, MILLISECONDS).ignoreElements),
+    Hop("rx2-timer")(work => io.reactivex.Completable.timer(1, MILLISECONDS).subscribe((() => work.run()): io.reactivex.functions.Action)),
+    Hop("mutiny-delay")(work => Uni.createFrom.item("").onItem.delayIt.by(ofMillis(1)).subscribe.`with`(_ => work.run())),
+    Hop("guava")(work => Futures.immediateFuture("").addListener(work, guavas)),
+    Hop("jdk-timeout")(new CompletableFuture[String]().completeOnTimeout("", 1, MILLISECONDS).thenRun(_)),
+    Hop("jdk-delayed")(CompletableFuture.delayedExecutor(1, MILLISECONDS).execute(_)),
+    Hop("scala")(work => Future(work.run())(ExecutionContext.global)),
+    Hop("scheduler")(system.scheduler.scheduleOnce(1.milli, _)(system.dispatcher)),
+    Hop("unlisted-pool")(Dispatchers.onPool),
+    Hop("unlisted-twoTasks")(Dispatchers.byTwoTasks),
+    Hop("unlisted-clock", isFollowed = false)(Dispatchers.onClock),
+    Hop("unlisted-timer", isFollowed = false)(Dispatchers.onTimer),
+    Hop("unlisted-inTurn", isFollowed = false)(Dispatchers.inTurn),
+    Hop("unlisted-call", isFollowed = false)(Dispatchers.call))
+
+  def main(arguments: Array[String]): Unit = Scene.main { () =>
+    val shared = new Shared(ActorSystem("strangers", Scene.config("")))
+    val all = hops(shared.system)
+    val random = new Random(1)
+    val routes = all.map(List(_)) ++ List.fill(arguments(0).toInt)(List.fill(2 + random.nextInt(2))(all(random.nextInt(all.size))))
+    for (route <- routes; overlap <- List(false, true)) shared.play(route.map(_.name).mkString("+")) {
+      val begun = List.fill(Flows) {
+        val notes = new LinkedBlockingQueue[Note]
+        val work = route.foldRight[Runnable](() => notes.add(shared.mark()))((hop, rest) => () => hop.run(rest))
+        shared.system.actorOf(Doer.props { (_, _) => notes.add(shared.mark()); work.run() }) ! Note.root("go")
+        while (!overlap && notes.size < 2) Thread.sleep(1)
+        notes
+      }
+      val flows = begun.map(notes => (shared.take(notes), shared.take(notes)))
+      for ((first, last) <- flows) {
+        if (route.forall(_.isFollowed)) {
+          Claims.before(first, last)
+          Claims.hasKnownPast(last, true)
+        } else Claims.mayBeBefore(first, last)
+        for ((strangers, _) <- flows if strangers != first) Claims.notBefore(strangers, last)
+      }
+    }
+    keepsItsOwnOrder(shared)
+  }
+
+  /** What a library does promise stays ordered: the tasks of one worker, and of a scheduler that has one thread. */
+  private def keepsItsOwnOrder(shared: Shared): Unit = {
+    val (reactors, rxs) = (Schedulers.parallel.createWorker(), Rx.computation.createWorker())
+    val newThread = Rx.newThread.createWorker()
+    val serial = List(
+      Hop("reactor-worker")(reactors.schedule(_)),
+      Hop("reactor-single")(Schedulers.single.schedule(_)),
+      Hop("rx3-worker")(rxs.schedule(_)),
+      Hop("rx3-newThread")(newThread.schedule(_)),
+      Hop("rx3-single")(Rx.single.scheduleDirect(_)),
+      Hop("unlisted-serial", isFollowed = false)(Dispatchers.onClock))
+    for (hop <- serial) shared.play(hop.name) {
+      val heard = new Marks(shared)
+      val notes = List.fill(2) { shared.step(hop.run(() => heard.add())); heard.next() }
+      if (hop.isFollowed) Claims.precedes(notes.head, notes.last) else Claims.mayBeBefore(notes.head, notes.last)
+    }
+  }
+}
