@@ -1,6 +1,5 @@
 package testapp;
 
-import org.apache.pekko.connector.Connector;
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.pekko.connector.Connector;
 
 /** Runs scenarios one after another, and keeps the application's own log of what was received. */
 final class Scene {

@@ -1,8 +1,8 @@
 package io.causeline.agent;
 
-import io.causeline.wire.RecordKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.wire.RecordKind;
 import java.io.DataInputStream;
 import java.io.File;
 import java.net.InetAddress;
@@ -70,7 +70,8 @@ class HarmlessIT {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       App.Result result = App.run(List.of(App.agent(monitor, "plugin")), "PluginApp");
       assertThat(result.errors()).doesNotContain("causeline");
-      assertThat(monitor.records().of(RecordKind.ROOT)).anyMatch(it -> it.message().equals("String"));
+      assertThat(monitor.records().of(RecordKind.ROOT))
+          .anyMatch(it -> it.message().equals("String"));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.weave.Advice.Enter;
-import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

@@ -1,7 +1,7 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.JdkTasks;

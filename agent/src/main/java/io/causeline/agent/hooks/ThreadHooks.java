@@ -1,14 +1,14 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Looks;
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Threads;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 

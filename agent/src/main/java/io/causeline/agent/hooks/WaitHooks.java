@@ -1,7 +1,7 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.core.Promises;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.Parts;

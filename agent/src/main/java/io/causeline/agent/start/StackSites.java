@@ -1,9 +1,8 @@
 package io.causeline.agent.start;
 
-import io.causeline.agent.trace.code.OwnCode;
-import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.core.CallSites;
+import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.code.OwnCode;
 import io.causeline.recorder.base.Locator;
 import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.fields.Modules;

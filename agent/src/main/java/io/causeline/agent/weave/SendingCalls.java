@@ -1,13 +1,11 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.code.Libraries;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.core.CallSites;
 import io.causeline.recorder.base.Sites;
-import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
-import java.security.ProtectionDomain;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -47,9 +45,7 @@ public final class SendingCalls extends Transformer {
   @Override
   byte @Nullable [] weave(
       @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
-    return loader == null || Libraries.isListed(name.replace('/', '.'))
-        ? null
-        : weave(bytes);
+    return loader == null || Libraries.isListed(name.replace('/', '.')) ? null : weave(bytes);
   }
 
   /** Null if the class has no such call. */

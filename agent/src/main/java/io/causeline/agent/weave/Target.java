@@ -1,6 +1,5 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.Carrier;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;

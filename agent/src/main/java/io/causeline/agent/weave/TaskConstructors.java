@@ -1,17 +1,18 @@
 package io.causeline.agent.weave;
 
-import org.objectweb.asm.Type;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.MethodVisitor;
-import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.ClassReader;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Collections;
-import java.lang.instrument.Instrumentation;
-import io.causeline.agent.trace.tasks.Givers;
 import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.tasks.Givers;
+import java.lang.instrument.Instrumentation;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
 /**
  * Makes the constructors of tasks tell {@link Givers}, in the code that is on no list. It adds no
  * field, method or branch. A class that it cannot read loads unchanged.
@@ -62,7 +63,9 @@ public final class TaskConstructors extends Transformer {
     }
   }
 
-  /** The call goes right after that of the parent's constructor, where the object is first whole. */
+  /**
+   * The call goes right after that of the parent's constructor, where the object is first whole.
+   */
   private static final class Constructor extends MethodVisitor {
     private final String parent;
 

@@ -1,8 +1,6 @@
 package io.causeline.agent.weave;
 
 import io.causeline.agent.trace.actors.RunningTests;
-import java.lang.instrument.ClassFileTransformer;
-import java.security.ProtectionDomain;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

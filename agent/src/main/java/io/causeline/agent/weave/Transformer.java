@@ -1,9 +1,10 @@
 package io.causeline.agent.weave;
 
-import org.jspecify.annotations.Nullable;
-import java.security.ProtectionDomain;
-import java.lang.instrument.ClassFileTransformer;
 import io.causeline.agent.trace.Carrier;
+import java.lang.instrument.ClassFileTransformer;
+import java.security.ProtectionDomain;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The base of all the agent's transformers. Woven code calls the agent, so a class whose loader
  * hides the agent would fail to link. Such a class loads unchanged.

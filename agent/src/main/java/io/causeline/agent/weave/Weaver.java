@@ -1,12 +1,10 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
-import java.lang.instrument.ClassFileTransformer;
+import io.causeline.agent.trace.code.Libraries;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
-import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -158,7 +156,7 @@ public final class Weaver extends Transformer {
     return new Transformer() {
       @Override
       byte @Nullable [] weave(
-      @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
+          @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
         Target target = types.contains(redefined) ? targets.get(name) : null;
         return target == null ? null : weaveWhole(loader, target, bytes, true);
       }

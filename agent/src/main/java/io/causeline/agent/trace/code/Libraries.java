@@ -1,7 +1,8 @@
 package io.causeline.agent.trace.code;
 
-import java.util.List;
 import io.causeline.agent.trace.Framework;
+import java.util.List;
+
 /** The libraries that the agent knows, by the beginnings of their classes' names. */
 public final class Libraries {
   /** Their tasks are their own, or run a continuation which is set up already. */

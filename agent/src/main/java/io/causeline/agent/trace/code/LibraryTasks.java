@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.code;
 
-import java.util.concurrent.RunnableScheduledFuture;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.fields.StoredField;
@@ -10,6 +9,7 @@ import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RunnableScheduledFuture;
 import java.util.stream.Stream;
 
 /**

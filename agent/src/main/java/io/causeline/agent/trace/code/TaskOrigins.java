@@ -5,7 +5,6 @@ import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.jit.DontInline;
-import java.util.List;
 
 /** Whose a task is, going by its class. */
 public final class TaskOrigins {

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace.code;
 
 import io.causeline.agent.trace.ClassFacts;
+
 /** Whose a class is. To be on no list does not make it the application's. */
 public enum Whose {
   OWN,

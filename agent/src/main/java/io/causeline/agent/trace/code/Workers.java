@@ -1,14 +1,15 @@
 package io.causeline.agent.trace.code;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.Objects;
-import java.util.List;
-import java.lang.reflect.Field;
-import io.causeline.recorder.fields.StoredField;
-import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.fields.StoredField;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The workers of Reactor and RxJava. Each runs its own tasks in order, on a thread that it may
  * share with other workers. Its tasks hold the collection by which it cancels them.
@@ -41,7 +42,8 @@ public final class Workers {
         && AtomicReferenceArray.class.isAssignableFrom(type)) {
       return task -> Objects.requireNonNullElse(((AtomicReferenceArray<?>) task).get(0), ONLY);
     }
-    for (Field field : name.endsWith("WorkerTask") ? Reflect.instanceFields(type) : List.<Field>of()) {
+    for (Field field :
+        name.endsWith("WorkerTask") ? Reflect.instanceFields(type) : List.<Field>of()) {
       if (field.getName().equals("parent") && field.trySetAccessible()) {
         return new StoredField(field)::in;
       }

@@ -1,9 +1,7 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.Framework;
 import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.jit.DontInline;
-import java.util.List;
 
 /**
  * Notes which line of the application is calling the framework, for as long as that call lasts. The

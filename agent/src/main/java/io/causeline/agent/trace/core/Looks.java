@@ -1,13 +1,14 @@
 package io.causeline.agent.trace.core;
 
-import java.util.concurrent.Future;
-import java.util.Set;
-import java.util.List;
-import java.lang.StackWalker.StackFrame;
-import io.causeline.recorder.jit.DontInline;
-import io.causeline.recorder.BuiltIn;
-import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.jit.DontInline;
+import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+
 /**
  * A look that finds a future done, or a thread ended, orders as a wait does. It reads no result, so
  * it receives no reply. The listed libraries look for their own ends, such as whether to call a
@@ -45,7 +46,9 @@ public final class Looks {
     Object note = Outcomes.get(future);
     if (note == null
         ? !Outcomes.needsNote(future)
-        : note == Outcomes.NO_PAST || note instanceof SetUp || (note instanceof Completion sends && sends.pastless)) {
+        : note == Outcomes.NO_PAST
+            || note instanceof SetUp
+            || (note instanceof Completion sends && sends.pastless)) {
       return false;
     }
     Frame frame = Frames.current().top();

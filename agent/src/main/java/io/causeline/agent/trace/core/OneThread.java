@@ -1,17 +1,11 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.code.Workers;
-import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.code.TaskOrigins;
+import io.causeline.agent.trace.code.Workers;
 import io.causeline.recorder.BuiltIn;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 

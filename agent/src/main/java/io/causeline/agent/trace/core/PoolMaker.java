@@ -1,19 +1,20 @@
 package io.causeline.agent.trace.core;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.Executors;
-import java.util.regex.Pattern;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import java.lang.ref.WeakReference;
-import java.lang.StackWalker.StackFrame;
-import io.causeline.agent.trace.code.Whose;
-import io.causeline.agent.trace.code.TaskOrigins;
-import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.code.TaskOrigins;
+import io.causeline.agent.trace.code.Whose;
+import java.lang.StackWalker.StackFrame;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.regex.Pattern;
+
 /** Who has made a pool or a timer, which decides what it means if that has only one thread. */
 final class PoolMaker {
   /** Which of a pool's tasks follow each other. */

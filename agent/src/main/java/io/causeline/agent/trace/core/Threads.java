@@ -1,20 +1,18 @@
 package io.causeline.agent.trace.core;
 
-import java.util.stream.Stream;
-import java.util.function.Function;
-import io.causeline.agent.trace.code.Libraries;
-import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Ticks;
+import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.OwnCode;
 import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.base.Privileged;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that the application starts is a task, and joining a thread is a wait. */

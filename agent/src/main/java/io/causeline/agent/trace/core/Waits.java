@@ -76,7 +76,8 @@ public final class Waits {
       if (send.hasPast()
           && !follows(frame, send)
           && !frame.stack.hasTaken(frame.turn(), send.record, keyOf(send.record, send.tick, true))
-          && !frame.stack.hasTaken(frame.turn(), send.record, keyOf(send.record, send.tick, false))) {
+          && !frame.stack.hasTaken(
+              frame.turn(), send.record, keyOf(send.record, send.tick, false))) {
         return false;
       }
     }

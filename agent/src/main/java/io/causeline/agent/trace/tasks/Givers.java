@@ -1,16 +1,17 @@
 package io.causeline.agent.trace.tasks;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.causeline.agent.trace.core.Threads;
-import io.causeline.agent.trace.core.Lane;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.code.Whose;
-import io.causeline.agent.trace.code.LibraryTasks;
-import io.causeline.agent.trace.code.Libraries;
-import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.code.LibraryTasks;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.Threads;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An unknown library may keep tasks in a queue of its own. Whoever happens to be in that library
  * when there is room then gives them to a pool, and is not who has asked for them.

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
@@ -10,6 +9,7 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.OwnFutures;
 import io.causeline.agent.trace.core.SetUp;
@@ -121,7 +121,8 @@ public final class GuavaFutures {
     if (source instanceof Noted known) {
       noted.causelineSwap(null, new Delegation(noted, told, known));
     } else {
-      noted.causelineSwap(null, Looks.isDone(source) ? told : Completion.both(told, Completion.UNKNOWN));
+      noted.causelineSwap(
+          null, Looks.isDone(source) ? told : Completion.both(told, Completion.UNKNOWN));
     }
   }
 

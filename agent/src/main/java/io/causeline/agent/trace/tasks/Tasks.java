@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.Adapter;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Noted;
@@ -15,6 +14,7 @@ import io.causeline.agent.trace.core.Employer;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.JvmHooks;
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.SetUp;
@@ -130,7 +130,8 @@ public final class Tasks {
             && stack.employer.isApplications()
             && (task instanceof Callback || task instanceof AsynchronousCompletionTask);
     OneThread tasks = stack.employer.tasks();
-    OneThread executor = tasks != null && tasks.isAlone((ThreadPoolExecutor) pool) ? tasks.queueOf(task) : null;
+    OneThread executor =
+        tasks != null && tasks.isAlone((ThreadPoolExecutor) pool) ? tasks.queueOf(task) : null;
     stack.oneThread = executor;
     if (setUp != null) {
       Continuation.beginTask(setUp, task);
@@ -309,7 +310,8 @@ public final class Tasks {
 
   /** A root that wakes a library's executor is not the only one whose tasks that will run. */
   private static @Nullable SetUp orUnknown(@Nullable SetUp given, Object task) {
-    boolean isUnknown = (given == null && LibraryTasks.runsUnseenQueue(task)) || Givers.mayBeAnothers(task);
+    boolean isUnknown =
+        (given == null && LibraryTasks.runsUnseenQueue(task)) || Givers.mayBeAnothers(task);
     return isUnknown ? SetUp.unknown() : given;
   }
 
