@@ -21,8 +21,6 @@ public final class Workers {
   /** For a task of the only worker that its pool has. */
   public static final Object ONLY = new Object();
 
-  private static final Function<Object, @Nullable Object> UNTOLD = task -> null;
-
   private static final ClassFacts<Function<Object, @Nullable Object>> READERS =
       ClassFacts.from(Workers::readerOf);
 
@@ -48,6 +46,6 @@ public final class Workers {
         return new StoredField(field)::in;
       }
     }
-    return UNTOLD;
+    return task -> null;
   }
 }
