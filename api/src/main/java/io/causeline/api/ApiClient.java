@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.GivenUpChange;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.ReportSearch;
@@ -101,6 +102,25 @@ public final class ApiClient {
             + Query.parameter("set", set)
             + Query.parameter("before", before == Long.MAX_VALUE ? null : before);
     return List.of(read("/api/v1/audit" + query, AuditEntry[].class));
+  }
+
+  /** The changes that a recovery gave up, and that wait for a person, oldest first. */
+  public List<GivenUpChange> givenUp() {
+    List<GivenUpChange> all = new ArrayList<>();
+    String path = "/api/v1/given-up";
+    String query = "";
+    while (all.addAll(List.of(read(path + query, GivenUpChange[].class)))) {
+      query = "?after=" + all.get(all.size() - 1).id();
+    }
+    return all;
+  }
+
+  public void applyGivenUp(List<String> ids, boolean restartOthers) {
+    write("/api/v1/given-up/apply?restartOthers=" + restartOthers, new Requests.GivenUp(ids));
+  }
+
+  public void discardGivenUp(List<String> ids) {
+    write("/api/v1/given-up/discard", new Requests.GivenUp(ids));
   }
 
   public void revoke(List<Revocation> certificates) {

@@ -47,6 +47,9 @@ public interface Backend {
    */
   StoredRules applyRules(SetFile file, Changes changes);
 
+  /** Makes these changes that a recovery gave up, all or none. */
+  CompletableFuture<Void> applyGivenUp(List<String> ids, boolean restartOthers, Changes changes);
+
   CompletableFuture<StoredRules> switchRule(String name, boolean on, Changes changes);
 
   /** Takes the operator's word that the silent nodes of this name have stopped for good. */

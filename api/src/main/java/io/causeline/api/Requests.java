@@ -39,6 +39,8 @@ public final class Requests {
 
   public record Nothing() {}
 
+  public record GivenUp(List<String> ids) {}
+
   public record Revert(int version) {}
 
   public record AddWebhook(String url) {}

@@ -56,6 +56,8 @@ class AuditTest {
       retention | {"reportSeconds":0,"reportBytes":0,"gapSeconds":864000,"nodeSeconds":0} | retention | | gaps 10d
       reports/delete | {"ids":["REPORT"]} | reports delete | | REPORT
       certificates/revoke | {"certificates":[{"serial":"1f","name":"bo","expires":"2099-01-01T00:00:00Z"}]} | revoke | | bo (1f)
+      given-up/apply | {"ids":[]} | monitors given-up | | apply
+      given-up/discard | {"ids":[]} | monitors given-up | | discard
       monitors/add | {"name":"127.0.0.1:2"} | monitors add | | 127.0.0.1:2
       monitors/replace | {"name":"127.0.0.1:2","with":"127.0.0.1:3"} | monitors replace | | with 127.0.0.1:3
       monitors/remove | {"name":"127.0.0.1:3"} | monitors remove | | 127.0.0.1:3

@@ -158,6 +158,12 @@ public final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> applyGivenUp(
+      List<String> ids, boolean restartOthers, Changes changes) {
+    return changes.applyGivenUp(ids, null);
+  }
+
+  @Override
   public CompletableFuture<StoredRules> switchRule(String name, boolean on, Changes changes) {
     return changes.switchRule(name, on);
   }

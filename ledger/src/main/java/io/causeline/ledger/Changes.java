@@ -78,6 +78,11 @@ public interface Changes {
 
   CompletableFuture<Void> revoke(List<Revocation> certificates);
 
+  /** Makes these {@link GivenUpChange}s, all or none. The edit has the texts among them, if any. */
+  CompletableFuture<Void> applyGivenUp(List<String> ids, @Nullable SetEdit edit);
+
+  CompletableFuture<Void> discardGivenUp(List<String> ids);
+
   /** Admits a monitor. If fewer than five vote, it votes once it has caught up. */
   CompletableFuture<Void> addMonitor(Member monitor);
 

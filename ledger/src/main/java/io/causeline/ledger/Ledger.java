@@ -215,6 +215,12 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage);
 
+  /**
+   * Hands the cluster whatever this monitor holds that a recovery gave up. Call it often. It blocks
+   * for as long as that takes.
+   */
+  void mergeGivenUp(SetCompiler compiler);
+
   @Override
   void close();
 }

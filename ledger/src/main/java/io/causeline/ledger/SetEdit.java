@@ -1,5 +1,7 @@
 package io.causeline.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +14,7 @@ import java.util.Objects;
  * @param tags by rule; one that is left out has {@link RuleTags#NONE}
  * @param others the version of each other set
  * @param reads as in {@link AuditEntry}
+ * @param alongside by set, further texts that go in with this one, as when a rule moves
  */
 public record SetEdit(
     String set,
@@ -19,12 +22,21 @@ public record SetEdit(
     List<StoredRules.Definition> rules,
     Map<String, RuleTags> tags,
     Map<String, Integer> others,
-    List<String> reads) {
+    List<String> reads,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> alongside) {
   /** The refusal of an edit that must be compiled again. */
   public static final String STALE = "another set of rules was changed meanwhile; ask again";
 
   public SetEdit {
     reads = Objects.requireNonNullElse(reads, List.of());
+    alongside = Objects.requireNonNullElse(alongside, Map.of());
+  }
+
+  /** Every text that it installs, in the order of the sets' names. */
+  public Map<String, String> texts() {
+    Map<String, String> all = new TreeMap<>(alongside);
+    all.put(set, text);
+    return all;
   }
 
   /** One that makes agents read nothing new. */
@@ -34,7 +46,7 @@ public record SetEdit(
       List<StoredRules.Definition> rules,
       Map<String, RuleTags> tags,
       Map<String, Integer> others) {
-    this(set, text, rules, tags, others, List.of());
+    this(set, text, rules, tags, others, List.of(), Map.of());
   }
 
   /** For a cluster that has only the default set. */

@@ -120,6 +120,9 @@ public interface StoredFindings {
   /** The latest changes before the one with this number, latest first; with a set, only its own. */
   List<AuditEntry> audit(@Nullable String set, long before, int limit);
 
+  /** Those whose ids follow this one, oldest first. Only an empty page marks the end. */
+  List<GivenUpChange> givenUp(String after);
+
   /** The sets that have a history, by name. Those that were cleared are among them. */
   List<String> setsWithHistory();
 

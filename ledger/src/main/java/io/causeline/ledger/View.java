@@ -173,6 +173,7 @@ public record View(
       SkippedPositions skipped,
       AgentNotes agentNotes,
       @Nullable String page,
+      GivenUp givenUp,
       Set<String> revoked) {
     public static final Storage ROOMY =
         new Storage(
@@ -192,6 +193,7 @@ public record View(
             SkippedPositions.NONE,
             AgentNotes.NONE,
             null,
+            GivenUp.NOTHING,
             Set.of());
 
     public Storage {
@@ -199,6 +201,7 @@ public record View(
       deletions = Objects.requireNonNullElse(deletions, Deletions.ofUnknownRules(deletedThrough));
       nodesWithPeers = Objects.requireNonNullElse(nodesWithPeers, Set.of());
       unorderedReaches = Objects.requireNonNullElse(unorderedReaches, Map.of());
+      givenUp = Objects.requireNonNullElse(givenUp, GivenUp.NOTHING);
       outages = Objects.requireNonNullElse(outages, List.of());
     }
 

@@ -12,7 +12,7 @@
  * <p>Each of these packages uses only those below it, and this one.
  *
  * <ul>
- *   <li>{@code service}: {@code RaftLedger}, which joins the rest.
+ *   <li>{@code service}: {@code RaftLedger}, which joins the rest, and {@code Merger}.
  *   <li>{@code membership}: who votes, and how a monitor or the whole cluster comes back.
  *   <li>{@code raft}: how commands reach every voter.
  *   <li>{@code security}: who may connect.

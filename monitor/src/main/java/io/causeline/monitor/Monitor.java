@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.ledger.SetCompiler;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.Ledger;
@@ -121,9 +122,9 @@ public final class Monitor implements AutoCloseable {
               }
             });
     opened.push(stopListening::run);
-    var merger =
-        new Merger(config.dir().resolve("ledger"), ledger, workers.droppingWhenBehind("merge", 1));
-    opened.push(ledger.onChange(merger::onChange)::run);
+    Executor merging = workers.droppingWhenBehind("merge", 1);
+    SetCompiler cautious = SetEditor.compiler(/* restartOthers= */ false);
+    opened.push(ledger.onChange(view -> merging.execute(() -> ledger.mergeGivenUp(cautious)))::run);
     Executor timekeeping = workers.droppingWhenBehind("time", 1);
     opened.push(ledger.onChange(view -> timekeeping.execute(() -> keepTime(view)))::run);
 

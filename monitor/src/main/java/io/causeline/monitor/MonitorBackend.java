@@ -91,6 +91,12 @@ final class MonitorBackend implements Backend {
   }
 
   @Override
+  public CompletableFuture<Void> applyGivenUp(
+      List<String> ids, boolean restartOthers, Changes changes) {
+    return sets.applyGivenUp(ids, restartOthers, changes);
+  }
+
+  @Override
   public CompletableFuture<StoredRules> switchRule(String name, boolean on, Changes changes) {
     return on
         ? sets.nameClauses().thenCompose(unused -> changes.switchRule(name, true))

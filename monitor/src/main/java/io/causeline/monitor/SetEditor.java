@@ -1,5 +1,11 @@
 package io.causeline.monitor;
 
+import java.util.Set;
+import java.util.Objects;
+import java.util.Collections;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.SetCompiler;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.engine.host.PastRule;
@@ -63,9 +69,30 @@ final class SetEditor {
           file.name() + " holds no rule; to remove all rules, use 'rules clear'");
     }
     requireToCompileAsStored(installed, file);
+    return edit(file.set(), Map.of(file.set(), file.text()), next, view, file.restartOthers());
+  }
+
+  /** For texts that a recovery gave up. They are compiled together, since a rule may have moved. */
+  static SetCompiler compiler(boolean restartOthers) {
+    return (texts, view) -> {
+      Map<String, String> all = new HashMap<>(view.rules().texts());
+      all.putAll(texts);
+      all.values().removeIf(String::isEmpty);
+      try {
+        return edit(Collections.min(texts.keySet()), texts, RuleSets.compile(all), view, restartOthers);
+      } catch (RuleException | Refusal e) {
+        throw new RefusedException(String.valueOf(e.getMessage()));
+      }
+    };
+  }
+
+  /** {@code texts} has every set that changes, and {@code first} is one of them. */
+  private static SetEdit edit(
+      String first, Map<String, String> texts, RuleSets next, View view, boolean restartOthers) {
+    StoredRules installed = view.rules();
     // Before the first node joins, no rule has anything to forget.
-    if (!file.restartOthers() && !(view.roster().isEmpty() && view.counts().isEmpty())) {
-      refuseToDisturb(file.set(), installed, next);
+    if (!restartOthers && !(view.roster().isEmpty() && view.counts().isEmpty())) {
+      refuseToDisturb(first, texts.keySet(), installed, next);
     }
     Map<String, RuleTags> tags = new HashMap<>();
     next.bySet()
@@ -76,13 +103,15 @@ final class SetEditor {
                         rule ->
                             tags.put(
                                 rule.name(), new RuleTags(set, rule.labels(), rule.shadow()))));
+    Map<String, String> alongside = new HashMap<>(texts);
     return new SetEdit(
-        file.set(),
-        file.text(),
+        first,
+        Objects.requireNonNull(alongside.remove(first)),
         definitions(next),
         tags,
-        installed.versionsBeside(file.set()),
-        FieldsRead.added(installed.texts(), next));
+        installed.versionsBeside(first),
+        FieldsRead.added(installed.texts(), next),
+        alongside);
   }
 
   /** Monitors take the sets by name, while an edit takes its own last so that it gets the blame. */
@@ -96,13 +125,14 @@ final class SetEditor {
     }
   }
 
-  private static void refuseToDisturb(String set, StoredRules installed, RuleSets next) {
+  private static void refuseToDisturb(String set, Set<String> edited, StoredRules installed, RuleSets next) {
     Map<String, List<String>> disturbed;
     try {
       disturbed = RuleSets.compile(installed.texts()).disturbedBy(set, next);
     } catch (RuleException notBeingChecked) {
       return;
     }
+    disturbed.keySet().removeAll(edited);
     if (!disturbed.isEmpty()) {
       String rules =
           disturbed.entrySet().stream()
@@ -114,6 +144,21 @@ final class SetEditor {
               + rules
               + ". If their owners agree, add --restart-others, or restartOthers=true in the API");
     }
+  }
+
+  /** Makes changes that a recovery gave up. Of several edits of one set, the latest counts. */
+  CompletableFuture<Void> applyGivenUp(List<String> ids, boolean restartOthers, Changes changes) {
+    Map<String, String> texts = new HashMap<>();
+    StoredFindings stored = ledger.archive().proven();
+    for (var page = stored.givenUp("");
+        !page.isEmpty();
+        page = stored.givenUp(page.get(page.size() - 1).id())) {
+      page.stream()
+          .filter(it -> it.text() != null && ids.contains(it.id()))
+          .forEach(it -> texts.put(it.made().set(), it.text()));
+    }
+    return changes.applyGivenUp(
+        ids, texts.isEmpty() ? null : compiler(restartOthers).compile(texts, ledger.view()));
   }
 
   CompletableFuture<Void> nameClauses() {

@@ -52,6 +52,8 @@ final class KnownParameters {
           List.of("key", "limit", "since", "from", "to", "for", "job", "outline");
       case "rules/try" -> List.of("since", "from", "to", "for", "job", "outline");
       case "audit" -> List.of("set", "before", "limit");
+      case "given-up" -> List.of("after");
+      case "given-up/apply" -> List.of("restartOthers");
       case "sets" -> List.of("cleared");
       case "sets/{set}" -> List.of("version", "restartOthers");
       case "rules", "rules/clear", "sets/{set}/clear", "sets/{set}/revert" ->

@@ -69,6 +69,7 @@ final class WriteRoutes {
     routes.post("/api/v1/monitors/init", this::found);
     new AuditRoutes(ledger).addTo(routes, this);
     new SetRoutes(backend, configuredWebhooks).addTo(routes, this);
+    new GivenUpRoutes(backend).addTo(routes, this);
     new GroupRoutes(ledger).addTo(routes, this);
     change(routes, "retention", Retention.class, (it, to) -> to.retain(it));
     change(routes, "switches", Requests.SetSwitch.class, this::setSwitch);

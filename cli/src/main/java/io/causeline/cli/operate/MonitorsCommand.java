@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "monitors",
     description = "Change the cluster's members.",
-    synopsisSubcommandLabel = "COMMAND")
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = GivenUpCommand.class)
 public final class MonitorsCommand {
   private static final long INIT_PAUSE_MILLIS = 500;
 

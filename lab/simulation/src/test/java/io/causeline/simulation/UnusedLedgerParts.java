@@ -1,5 +1,6 @@
 package io.causeline.simulation;
 
+import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
@@ -190,6 +191,21 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public CompletableFuture<Void> noteEnd(int node, Origin.SeenEnd end) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void mergeGivenUp(SetCompiler compiler) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> applyGivenUp(List<String> ids, @Nullable SetEdit edit) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> discardGivenUp(List<String> ids) {
     throw new UnsupportedOperationException();
   }
 

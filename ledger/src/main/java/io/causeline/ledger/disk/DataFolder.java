@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * store-N/          the database; the highest N counts, and appears whole or not at all
  * damaged/          a store that failed its checks, kept until the monitor has caught up
  * replaced-N/       a ledger's folder with what a forced recovery gave up of generation N
+ * unmerged-N-I-M/   the same as a store that reaches index I, until it is handed in after recovery M
+ * compared-M        says that the store has nothing more to hand in after recovery M
  * logs/LIFE/GROUP/  one instance's Raft log, kept until a later instance has caught up
  * scratch/          copies on their way in or out
  * </pre>
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataFolder implements AutoCloseable {
 
   private static final String PAIRED = "paired";
+  private static final String COMPARED = "compared-";
   private static final String SET_BACK = "set-back";
 
   /** The least mark outside of a disk that has a store. Any other store was put there. */
@@ -203,10 +206,33 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** Gives a file of the scratch folder its lasting name. */
+  /** Gives something synced in the scratch folder its lasting name, unless that is taken. */
   public void keep(Path draft, String name) throws IOException {
-    sync(draft);
-    Files.move(draft, dir.resolve(name), ATOMIC_MOVE);
+    if (!Files.exists(dir.resolve(name))) {
+      Files.move(draft, dir.resolve(name), ATOMIC_MOVE);
+      sync(dir);
+    }
+  }
+
+  /** Deletes a file or a folder whole, or not at all. */
+  public void delete(Path kept) throws IOException {
+    Path doomed = Files.move(kept, scratch(), ATOMIC_MOVE);
+    sync(dir);
+    FileUtils.deleteFully(doomed);
+  }
+
+  public boolean isComparedWith(long recovery) {
+    return Files.exists(dir.resolve(COMPARED + recovery));
+  }
+
+  /** Call it before the store or a log may grow. */
+  public void forgetComparisons() throws IOException {
+    deleteAllBut(dir, COMPARED, "");
+    sync(dir);
+  }
+
+  public void noteComparedWith(long recovery) throws IOException {
+    Files.write(dir.resolve(COMPARED + recovery), new byte[0]);
     sync(dir);
   }
 

@@ -2,6 +2,7 @@ package io.causeline.ledger.layout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.causeline.ledger.GivenUpChange;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.ledger.Author;
@@ -76,6 +77,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.PeerGone.class),
   @JsonSubTypes.Type(Command.NotePeers.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
+  @JsonSubTypes.Type(Command.SetHolding.class),
+  @JsonSubTypes.Type(Command.HandIn.class),
+  @JsonSubTypes.Type(Command.BringBack.class),
+  @JsonSubTypes.Type(Command.DecideGivenUp.class),
   @JsonSubTypes.Type(Command.Lost.class)
 })
 public sealed interface Command {
@@ -230,6 +235,25 @@ public sealed interface Command {
 
   /** A monitor says whether its disk is low; see {@link DiskRoom}. */
   record SetRoom(String monitor, boolean low) implements Command {}
+
+  /** A monitor says whether it has yet to hand in what a recovery gave up. */
+  record SetHolding(String monitor, boolean holds) implements Command {}
+
+  /** Given-up changes for a person to decide on, and the ids of some that later ones replace. */
+  record HandIn(List<KeptChange> changes, List<String> replaced) implements Command {}
+
+  /** Given-up edits that are known to have been committed, compiled together. */
+  record BringBack(SetEdit edit, List<ReturningSet> sets) implements Command {}
+
+  /**
+   * @param applies the times of the set's applies that the edit's history knew
+   * @param certificates those of everyone who has edited the set since the histories parted
+   */
+  record ReturningSet(GivenUpChange edit, List<Long> applies, List<String> certificates) {}
+
+  /** As {@link Changes#applyGivenUp} and {@link Changes#discardGivenUp}. */
+  record DecideGivenUp(List<String> ids, boolean applies, @Nullable SetEdit edit)
+      implements Command {}
 
   /** Stands for a write that could not be read. If that held findings, every rule gets a gap. */
   record Lost(boolean heldFindings, String cause) implements Command {}

@@ -27,6 +27,10 @@ public final class Layout {
   public static final String RECENT_CHANGES = "recent-changes";
   public static final String DELETION_ROUNDS = "deletion-rounds";
   public static final String AUDIT = "audit/";
+
+  /** By id, each {@link KeptChange} that waits for a person. */
+  public static final String GIVEN_UP = "given-up/";
+
   public static final String NODES = "node/";
   public static final String PEERS = "peer/";
 
@@ -231,6 +235,25 @@ public final class Layout {
 
   public static String auditedOnce(List<String> what) {
     return "audited/" + Codec.digest(Codec.write(what));
+  }
+
+  /** What it takes to repeat the change that has this number in the record. */
+  public static String repeatOf(long entry) {
+    return "repeat/" + sortable(entry);
+  }
+
+  /** Marks a given-up change that needs no further decision. */
+  public static String settled(String id) {
+    return "settled/" + id;
+  }
+
+  /** Marks a certificate as revoked, even once it has expired. */
+  public static String revoked(String serial) {
+    return "revoked/" + serial;
+  }
+
+  public static String appliesOf(String set) {
+    return "set-applies/" + set;
   }
 
   public static String setText(String set, int version) {

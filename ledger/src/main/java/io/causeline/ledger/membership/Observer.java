@@ -81,6 +81,10 @@ public final class Observer {
     return known == null ? Membership.NONE : known.membership();
   }
 
+  Store.@Nullable Summary latest() {
+    return latest;
+  }
+
   /** The reports and gaps, no older than this. */
   public StoredFindings archive(Position needed) {
     return new RemoteArchive(this::query, needed);

@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.RefusedException;
@@ -47,6 +48,7 @@ public final class RemoteArchive implements StoredFindings {
     SETS,
     REFUSED,
     AUDIT,
+    GIVEN_UP,
     LEFT
   }
 
@@ -67,7 +69,8 @@ public final class RemoteArchive implements StoredFindings {
       @Nullable BriefGap brief,
       @Nullable Written written,
       @Nullable String id,
-      @Nullable AuditEntry entry) {
+      @Nullable AuditEntry entry,
+      @Nullable GivenUpChange givenUp) {
     static Item of(Change<?> change) {
       Object value = change.value();
       return new Item(
@@ -77,7 +80,8 @@ public final class RemoteArchive implements StoredFindings {
           value instanceof BriefGap brief ? brief : null,
           value instanceof Written written ? written : null,
           value instanceof String id ? id : null,
-          value instanceof AuditEntry entry ? entry : null);
+          value instanceof AuditEntry entry ? entry : null,
+ value instanceof GivenUpChange givenUp ? givenUp : null);
     }
 
     Record value() {
@@ -218,6 +222,11 @@ public final class RemoteArchive implements StoredFindings {
   }
 
   @Override
+  public List<GivenUpChange> givenUp(String after) {
+    return ask(Kind.GIVEN_UP, after, 0, 0, null).items().stream().map(Item::givenUp).toList();
+  }
+
+  @Override
   public List<String> setsWithHistory() {
     return ask(Kind.SETS, null, 0, 0, null).sets();
   }
@@ -283,6 +292,7 @@ public final class RemoteArchive implements StoredFindings {
               archive.audit(asked.text(), asked.sequence(), asked.limit()).stream()
                   .map(it -> new Change<>(0, it))
                   .toList());
+      case GIVEN_UP -> listing(archive.givenUp(id).stream().map(it -> new Change<>(0, it)).toList());
       case CATALOG -> new Answer(archive.catalog(), List.of(), List.of(), Map.of());
       case SETS -> new Answer(List.of(), List.of(), archive.setsWithHistory(), Map.of());
       case VERSIONS ->

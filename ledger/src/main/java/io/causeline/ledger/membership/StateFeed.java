@@ -167,6 +167,7 @@ public final class StateFeed {
         sessions,
         state.rosterChangedAt(),
         state.lastChange(),
+        state.forks(),
         Views.join(view, rules, roster.nodes(), roster.idByRun(), view, view.health()));
   }
 }

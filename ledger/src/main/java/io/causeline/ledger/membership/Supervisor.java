@@ -91,6 +91,7 @@ public final class Supervisor implements AutoCloseable {
   private volatile @Nullable String problem = Views.STARTING.problem();
   private volatile long promised;
   private volatile boolean mayFound;
+  private volatile @Nullable Long failedToKeepAtNanos;
 
   /** Set when this instance is about to act in a group. From then on its position may move. */
   private volatile boolean committed;
@@ -223,6 +224,9 @@ public final class Supervisor implements AutoCloseable {
     }
     try {
       RaftInstance current = instance;
+      if (current != null && !current.entered() && observer.leader() != null) {
+        keepIfGivenUp();
+      }
       // A monitor without a vote stores nothing here, so its disk may be full.
       if (current != null
           && !current.entered()
@@ -244,6 +248,27 @@ public final class Supervisor implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       end(Objects.requireNonNullElse(e.getMessage(), e.toString()));
       LOG.debug("the ledger's Raft instance ended", e);
+    }
+  }
+
+  /** Whether its store holds what a recovery gave up, and could not be kept for merging so far. */
+  public boolean hasYetToKeep() {
+    return failedToKeepAtNanos != null;
+  }
+
+  /** A monitor that gets no vote copies no store, and its own may still hold what was given up. */
+  private void keepIfGivenUp() {
+    Store.Summary cluster = observer.latest();
+    Long failedAt = failedToKeepAtNanos;
+    if (cluster == null || (failedAt != null && millisSince(failedAt) < PATIENCE_MILLIS)) {
+      return;
+    }
+    try {
+      replica.keepIfGivenUp(cluster);
+      failedToKeepAtNanos = null;
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("what a recovery gave up cannot be handed in yet: {}", e.getMessage());
+      failedToKeepAtNanos = System.nanoTime();
     }
   }
 
@@ -329,7 +354,10 @@ public final class Supervisor implements AutoCloseable {
       observer.stop();
       problem =
           "this monitor is not one of the cluster's; to admit it, run `causeline monitors add %s`"
-              .formatted(current.self().name());
+                  .formatted(current.self().name())
+              + (replica.clusterId() == 0
+                  ? ""
+                  : ". It then hands in anything on its disk that a recovery gave up");
       return;
     }
     problem = "this monitor is catching up";
@@ -359,6 +387,7 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private void enter(RaftInstance current, List<Voter> voters) throws IOException {
+    folder.forgetComparisons();
     current.enter(
         replica.group(),
         voters,
@@ -367,6 +396,7 @@ public final class Supervisor implements AutoCloseable {
             from -> copyInBackground(from, current),
             () -> transfer.needsLog() && !room.low()));
     folder.syncLogOf(current.self(), replica.group());
+    failedToKeepAtNanos = null;
     promised = folder.promised();
     endOutage();
     calmAtNanos = System.nanoTime();

@@ -131,6 +131,11 @@ public final class OldEntries {
     return entryFormat >= 8;
   }
 
+  /** Whether a change is stored with what a merge needs, should a recovery give it up. */
+  public static boolean keepsRepeats(int entryFormat) {
+    return entryFormat >= 14;
+  }
+
   /**
    * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
    */

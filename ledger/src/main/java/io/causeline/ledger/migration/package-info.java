@@ -5,6 +5,7 @@
  *
  * <ul>
  *   <li>{@code OldEntries}: entries that are still in a Raft log.
+ *   <li>{@code OldUnmerged}: the file in which format 13 kept what a recovery had given up.
  *   <li>{@code OldHead}: counts and sizes of formats 1 and 2.
  *   <li>{@code OldRules} and {@code OldGaps}: what format 1 left unfinished. Both mend it by an
  *       ordinary write.

@@ -1,5 +1,6 @@
 package io.causeline.ledger.raft;
 
+import java.util.OptionalLong;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
@@ -179,10 +180,7 @@ public final class Replica implements AutoCloseable {
           throw new IOException("the copied ledger is another cluster's");
         }
         offeredAt = offered.applied();
-        if (offeredAt.generation() > applied().generation() && checked.gaveUp(reach().position())) {
-          keepForMerging(checked.lastSharedWith(reach().position()));
-          keepAside();
-        }
+        keepIfGivenUp(offered);
       }
       DataFolder.syncAll(copy);
       // A leader's entries may take the store past the copy at any moment.
@@ -199,6 +197,36 @@ public final class Replica implements AutoCloseable {
     } catch (RocksDBException | Format.TooNew e) {
       throw new IOException("the copied ledger cannot be opened: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * If a recovery of this cluster went without some of what the store and the logs hold, keeps them
+   * as {@link Unmerged}. It must succeed before the store may go. Only while no instance is writing
+   * a log.
+   */
+  public void keepIfGivenUp(Store.Summary cluster) throws IOException {
+    Store.Summary own = summary;
+    long fork = cluster.forks().latest();
+    if (own == null
+        || own.view().clusterId() != cluster.view().clusterId()
+        || own.applied().generation() >= cluster.applied().generation()
+        || folder.isComparedWith(fork)) {
+      return;
+    }
+    Reach reach = reach();
+    OptionalLong shared = cluster.forks().partingFrom(own.forks(), reach.position());
+    if (shared.isPresent()) {
+      keepAside();
+      Path copy = copy();
+      try {
+        Unmerged.keep(copy, entries -> readBeyond(reach, entries), shared.getAsLong(), fork, folder);
+      } catch (RocksDBException e) {
+        throw new IOException("cannot keep what a recovery gave up: " + e.getMessage(), e);
+      } finally {
+        FileUtils.deleteFully(copy);
+      }
+    }
+    folder.noteComparedWith(fork);
   }
 
   /** A copy of the store in the scratch folder. */
@@ -287,26 +315,10 @@ public final class Replica implements AutoCloseable {
     exchange(null);
   }
 
-  /** On a disk that is too full for it, the monitor must still be able to rejoin. */
-  private void keepForMerging(@Nullable Long lastShared) throws IOException, RocksDBException {
-    if (lastShared == null) {
-      return;
-    }
-    Path copy = copy();
-    try (Store whole = new Store(copy, false)) {
-      readBeyond(reach(), whole::apply);
-      Unmerged.write(whole, lastShared, folder);
-    } catch (IOException e) {
-      LOG.warn("what a recovery gave up cannot be merged: {}", e.getMessage());
-    } finally {
-      FileUtils.deleteFully(copy);
-    }
-  }
-
   private void keepAside() throws IOException {
     Path kept = folder.keepAside(copy(), group());
     if (kept == null) {
-      LOG.warn("a recovery gave up entries that this disk held, and there is no room to keep them");
+      LOG.warn("a recovery gave up entries that this disk held; there is no room for a lasting copy");
     } else {
       LOG.warn("a recovery gave up entries that this disk held; they are kept in {}", kept);
     }

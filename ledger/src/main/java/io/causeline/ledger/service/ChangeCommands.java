@@ -114,6 +114,16 @@ abstract class ChangeCommands implements Changes {
   }
 
   @Override
+  public CompletableFuture<Void> applyGivenUp(List<String> ids, @Nullable SetEdit edit) {
+    return make("given up", new Command.DecideGivenUp(ids, true, edit));
+  }
+
+  @Override
+  public CompletableFuture<Void> discardGivenUp(List<String> ids) {
+    return make("given up", new Command.DecideGivenUp(ids, false, null));
+  }
+
+  @Override
   public CompletableFuture<Void> addMonitor(Member monitor) {
     return make("monitor " + monitor.name(), new Command.Admit(monitor, null));
   }

@@ -1,5 +1,6 @@
 package io.causeline.ledger.service;
 
+import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
@@ -106,6 +107,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final @Nullable Renewal renewal;
   private final Observer observer;
   private final Supervisor supervisor;
+  private final Merger merger;
   private final Outbox outbox =
       new Outbox(new ToLeader(), events, System::nanoTime, this::clusterTime);
 
@@ -173,6 +175,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     supervisor =
         new Supervisor(
             config, folder, replica, peers, tls, limits, observer, outbox::stalledMillis, events);
+    merger = new Merger(this, new ForMerging(), folder, config, supervisor::hasYetToKeep);
   }
 
   @Override
@@ -220,10 +223,13 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public CompletableFuture<Void> submit(Findings findings, Series series, long goodThrough) {
     long fullSince = view().storage().fullSince();
-    FindingsSplitter.Commands commands =
-        FindingsSplitter.split(
-            fullSince == 0 ? findings : SubstituteGaps.forFullDisks(findings, fullSince));
-    Urgency urgency = Urgency.of(findings);
+    Findings fitting = fullSince == 0 ? findings : SubstituteGaps.forFullDisks(findings, fullSince);
+    return store(fitting, Urgency.of(findings), series, goodThrough);
+  }
+
+  private CompletableFuture<Void> store(
+      Findings findings, Urgency urgency, Series series, long goodThrough) {
+    FindingsSplitter.Commands commands = FindingsSplitter.split(findings);
     List<CompletableFuture<Long>> results = new ArrayList<>();
     commands.reports().forEach(json -> results.add(enqueue(json, urgency)));
     for (byte[] json : commands.rest()) {
@@ -408,6 +414,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   public CompletableFuture<Void> recoverWithout(List<String> lostMonitors, long outage) {
     return CompletableFuture.runAsync(
         () -> supervisor.consentTo(lostMonitors, outage), supervision);
+  }
+
+  @Override
+  public void mergeGivenUp(SetCompiler compiler) {
+    merger.mergeIfDue(compiler);
   }
 
   @Override
@@ -674,6 +685,25 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     boolean low = supervisor.lowOnDisk() && voters.contains(self);
     if (roomTold.isDone() && low != view().storage().lowMonitors().contains(self)) {
       roomTold = write(new Command.SetRoom(self, low));
+    }
+  }
+
+  private final class ForMerging implements Merger.Door {
+    @Override
+    public CompletableFuture<?> write(Command command) {
+      return RaftLedger.this.write(command);
+    }
+
+    @Override
+    public CompletableFuture<?> change(Basis basis, Command command) {
+      return RaftLedger.this
+          .write(new Command.Change(basis, "given up", command, null), WRITE_MILLIS)
+          .thenCompose(RaftLedger.this::acknowledge);
+    }
+
+    @Override
+    public CompletableFuture<?> store(Findings findings) {
+      return RaftLedger.this.store(findings, Urgency.SOON, new Series(), Long.MAX_VALUE);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.layout.KeptChange;
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.RefusedException;
@@ -205,6 +207,19 @@ final class ArchiveReader implements StoredFindings {
     List<String> names = new ArrayList<>();
     reading.ascend(Layout.SET_VERSIONS, "", (name, versions) -> names.add(name));
     return names;
+  }
+
+  @Override
+  public List<GivenUpChange> givenUp(String after) {
+    List<GivenUpChange> page = new ArrayList<>();
+    long before = reading.bytesRead();
+    reading.ascend(
+        Layout.GIVEN_UP,
+        after + " ",
+        (id, json) ->
+            page.add(Codec.read(json, KeptChange.class).change())
+                && reading.bytesRead() - before < PAGE_BYTES);
+    return page;
   }
 
   @Override

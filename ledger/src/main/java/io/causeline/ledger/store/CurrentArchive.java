@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
@@ -118,6 +119,11 @@ public final class CurrentArchive implements StoredFindings {
   @Override
   public List<AuditEntry> audit(@Nullable String set, long before, int limit) {
     return query(archive -> archive.audit(set, before, limit));
+  }
+
+  @Override
+  public List<GivenUpChange> givenUp(String after) {
+    return query(archive -> archive.givenUp(after));
   }
 
   @Override

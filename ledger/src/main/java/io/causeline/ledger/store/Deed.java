@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param set null unless it concerns only this set, whose own admins may then make it
  */
 record Deed(String action, @Nullable String set, String detail, List<String> reads) {
+  static final String GIVEN_UP = "monitors given-up";
+
   private static final int NAMES_LISTED = 20;
 
   Deed(String action, @Nullable String set, String detail) {
@@ -31,17 +33,7 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
     Command command = change.command();
     StoredRules rules = state.rules.current();
     if (command instanceof Command.EditSet wish) {
-      SetEdit edit = wish.edit();
-      List<String> names =
-          edit.tags().entrySet().stream()
-              .filter(it -> it.getValue().set().equals(edit.set()))
-              .map(it -> it.getKey())
-              .sorted()
-              .toList();
-      String version = "version " + state.nextVersionOf(edit.set(), writing);
-      return edit.text().isEmpty()
-          ? new Deed("rules clear", edit.set(), version, edit.reads())
-          : new Deed("rules apply", edit.set(), version + ": " + listed(names), edit.reads());
+      return ofEdit(wish.edit(), wish.edit().set(), state, writing);
     } else if (command instanceof Command.SwitchRule wish) {
       return new Deed(switched(wish.on()), setOf(wish.rule(), rules), "rule " + wish.rule());
     } else if (command instanceof Command.MarkGroup wish) {
@@ -65,6 +57,20 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
           .orElse(new Deed("webhooks remove", null, remove.id()));
     }
     return ofCluster(command, change.subject());
+  }
+
+  /** What an edit does to one of its sets. */
+  static Deed ofEdit(SetEdit edit, String set, State state, Database.Writing writing) {
+    List<String> names =
+        edit.tags().entrySet().stream()
+            .filter(it -> it.getValue().set().equals(set))
+            .map(it -> it.getKey())
+            .sorted()
+            .toList();
+    String version = "version " + state.nextVersionOf(set, writing);
+    return "".equals(edit.texts().get(set))
+        ? new Deed("rules clear", set, version, edit.reads())
+        : new Deed("rules apply", set, version + ": " + listed(names), edit.reads());
   }
 
   /** A command that is not named here is recorded all the same, and no set's admin may give it. */
@@ -96,6 +102,8 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
           : new Deed("monitors replace", null, admit.replaces() + " with " + name);
     } else if (command instanceof Command.Dismiss dismiss) {
       return new Deed("monitors remove", null, dismiss.name());
+    } else if (command instanceof Command.DecideGivenUp wish) {
+      return new Deed(GIVEN_UP, null, (wish.applies() ? "apply " : "discard ") + listed(wish.ids()));
     } else if (command instanceof Command.Revoke revoke) {
       return new Deed(
           "revoke", null, listed(revoke.certificates().stream().map(Deed::name).toList()));

@@ -1,5 +1,7 @@
 package io.causeline.ledger.store;
 
+import java.util.stream.Collectors;
+import io.causeline.ledger.GivenUp;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -96,10 +98,15 @@ public final class Head implements Cloneable {
   /** For each forced recovery, by its generation, the position that it went on from. */
   Map<Long, Position> forcedFrom = Map.of();
 
-  /** For each of those since format 11, the last change of the feed that it kept. */
+  /** For each of those since format 11, the last change of the feed that it knew to be committed. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   Map<Long, Long> forcedAfter = Map.of();
 
+  /** The feed's end before this generation took in entries that may never have been committed. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long committedAtStart;
+
+  GivenUp givenUp = GivenUp.NOTHING;
   long reportBytes;
   long deletedThrough;
 
@@ -276,6 +283,10 @@ public final class Head implements Cloneable {
         skipped,
         agentNotes,
         page,
+        new GivenUp(
+            givenUp.changes(),
+            givenUp.first(),
+            givenUp.holders().stream().filter(membership::admits).collect(Collectors.toSet())),
         revoked.keySet());
   }
 }

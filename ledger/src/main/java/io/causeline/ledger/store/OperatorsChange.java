@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Revocation;
@@ -44,7 +45,11 @@ final class OperatorsChange {
           state.head,
           writing);
       if (change.command() instanceof Command.EditSet wish) {
-        SetHistory.sign(writing, wish.edit(), author);
+        SetHistory.sign(writing, wish.edit().set(), wish.edit().reads(), author);
+      }
+      if (OldEntries.keepsRepeats(state.head.entryFormat)) {
+        Repeats.keep(change.command(), state, writing);
+        new GivenUpWriter(state, writing).settleThoseInForce();
       }
     }
     return value;

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import java.util.function.ToIntFunction;
 import io.causeline.ledger.NamedSet;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.RuleTags;
@@ -37,9 +38,9 @@ public record RuleBook(
   /**
    * A rule that is switched off stays off, whatever its new text.
    *
-   * @param setVersion the set's version, if its text changes
+   * @param setVersion a set's version, if its text changes
    */
-  RuleBook apply(SetEdit edit, int setVersion, long now, int entryFormat) {
+  RuleBook apply(SetEdit edit, ToIntFunction<String> setVersion, long now, int entryFormat) {
     if (!edit.others().equals(current.versionsBeside(edit.set()))) {
       throw new RefusedException(SetEdit.STALE);
     }
@@ -58,13 +59,16 @@ public record RuleBook(
     return same ? this : next(sets, rules, tagsAfter(edit, now, entryFormat), serial, now);
   }
 
-  private List<NamedSet> setsAfter(SetEdit edit, int setVersion, long now) {
-    if (edit.text().equals(current.textOf(edit.set()))) {
+  private List<NamedSet> setsAfter(SetEdit edit, ToIntFunction<String> setVersion, long now) {
+    Map<String, String> changed = edit.texts();
+    changed.entrySet().removeIf(it -> it.getValue().equals(current.textOf(it.getKey())));
+    if (changed.isEmpty()) {
       return current.sets();
     }
     return Stream.concat(
-            current.sets().stream().filter(set -> !set.name().equals(edit.set())),
-            Stream.of(new NamedSet(edit.set(), setVersion, now, edit.text())))
+            current.sets().stream().filter(set -> !changed.containsKey(set.name())),
+            changed.entrySet().stream()
+                .map(it -> new NamedSet(it.getKey(), setVersion.applyAsInt(it.getKey()), now, it.getValue())))
         .filter(set -> !set.text().isEmpty())
         .sorted(Comparator.comparing(NamedSet::name))
         .toList();

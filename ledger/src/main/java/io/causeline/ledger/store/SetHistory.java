@@ -48,10 +48,10 @@ public final class SetHistory {
   }
 
   /** Says who has made the latest version. */
-  static void sign(Database.Writing writing, SetEdit edit, Author author) {
-    List<SetVersion> all = new ArrayList<>(list(writing, edit.set()));
-    all.add(all.remove(all.size() - 1).madeBy(author, edit.reads()));
-    writing.put(Layout.setVersions(edit.set()), all);
+  static void sign(Database.Writing writing, String set, List<String> reads, Author author) {
+    List<SetVersion> all = new ArrayList<>(list(writing, set));
+    all.add(all.remove(all.size() - 1).madeBy(author, reads));
+    writing.put(Layout.setVersions(set), all);
   }
 
   /** A file that an earlier format stored has no list yet, and comes with its text. */

@@ -99,6 +99,7 @@ public final class State {
   private Outcome attempt(Supplier<Command> command, Database.Writing writing) {
     Head headBefore = head.clone();
     RuleBook rulesBefore = rules;
+    WebhookList webhooksBefore = webhooks;
     try {
       return new Outcome(writing.atomically(() -> execute(command.get(), writing)), null);
     } catch (Database.Failure e) {
@@ -106,6 +107,7 @@ public final class State {
     } catch (RuntimeException e) {
       head = headBefore;
       rules = rulesBefore;
+      webhooks = webhooksBefore;
       if (e instanceof RefusedException) {
         return new Outcome(0, e.getMessage());
       }
@@ -139,12 +141,29 @@ public final class State {
     return new Findings(reports, gaps, List.of(), Map.of(), Map.of());
   }
 
+  /** Makes a change that is neither late nor a repeat, if its author may. */
+  long carryOut(Command.Change change, Database.Writing writing) {
+    LongSupplier effect =
+        () -> {
+          if (change.command() instanceof Command.DecideGivenUp wish) {
+            new GivenUpWriter(this, writing).decide(wish, change);
+            return 0;
+          }
+          return execute(change.command(), writing);
+        };
+    return OperatorsChange.carryOut(change, effect, this, writing);
+  }
+
   private long execute(Command command, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
     if (command instanceof Command.Change change) {
-      LongSupplier effect = () -> execute(change.command(), writing);
-      return RecentChanges.carryOut(
-          change, () -> OperatorsChange.carryOut(change, effect, this, writing), head, writing);
+      return RecentChanges.carryOut(change, () -> carryOut(change, writing), head, writing);
+    } else if (command instanceof Command.SetHolding news) {
+      new GivenUpWriter(this, writing).noteHolding(news);
+    } else if (command instanceof Command.HandIn given) {
+      new GivenUpWriter(this, writing).takeIn(given);
+    } else if (command instanceof Command.BringBack back) {
+      new GivenUpWriter(this, writing).bringBack(back);
     } else if (command instanceof Command.Noted noted) {
       Audit.addOnce(noted, head, writing);
     } else if (command instanceof Command.Revoke revoke) {
@@ -227,12 +246,16 @@ public final class State {
       UnheardTime.noteAllBack(head);
     } else if (command instanceof Command.NameClauses file) {
       if (rules.current().texts().equals(Map.of(NamedSet.DEFAULT, file.text()))) {
-        edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);
+        edit(SetEdit.ofOnlySet(file.text(), file.rules()), writing);
       }
     } else if (command instanceof Command.ApplyRules file) {
-      edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);
+      edit(SetEdit.ofOnlySet(file.text(), file.rules()), writing);
     } else if (command instanceof Command.EditSet set) {
-      edit(set.edit(), gaps, writing);
+      String name = set.edit().set();
+      if (OldEntries.keepsRepeats(head.entryFormat)) {
+        SetApplies.of(name, writing).plus(head.time).store(name, writing);
+      }
+      edit(set.edit(), writing);
     } else if (command instanceof Command.MarkGroup wish) {
       GroupMarks.mark(wish, rules.current(), head, writing);
       // A reader who watches the position, as the web page does, then asks for the groups again.
@@ -322,20 +345,23 @@ public final class State {
         : SetHistory.nextVersion(stored, set);
   }
 
-  private void edit(SetEdit edit, GapWriter gaps, Database.Writing writing) {
-    String set = edit.set();
-    int version = nextVersionOf(set, writing);
+  void edit(SetEdit edit, Database.Writing writing) {
+    GapWriter gaps = new GapWriter(head, writing);
     boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(head.entryFormat);
-    RuleBook next = rules.apply(edit, version, head.time, head.entryFormat);
+    RuleBook next = rules.apply(edit, set -> nextVersionOf(set, writing), head.time, head.entryFormat);
     if (keepsAlerts) {
       GroupMarks.tieToClauses(rules, head, writing);
       GroupMarks.follow(rules.current(), next.current(), head, writing);
     }
-    if (!edit.text().equals(rules.current().textOf(set))) {
-      List<String> names = next.current().rulesOf(set);
-      SetHistory.add(
-          writing, set, new SetVersion(version, Times.instant(head.time), names, edit.text()));
-    }
+    edit.texts()
+        .forEach(
+            (set, text) -> {
+              if (!text.equals(rules.current().textOf(set))) {
+                int version = nextVersionOf(set, writing);
+                List<String> names = next.current().rulesOf(set);
+                SetHistory.add(writing, set, new SetVersion(version, Times.instant(head.time), names, text));
+              }
+            });
     UnorderedReaches.follow(edit.rules(), rules.current(), next.current(), head);
     List<String> newlyHeard =
         next.current().rules().stream()

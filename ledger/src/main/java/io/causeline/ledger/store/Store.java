@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.group.Forks;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
@@ -60,10 +61,15 @@ public final class Store implements AutoCloseable {
       Map<Long, Receipt> sessions,
       long rosterChangedAt,
       long lastChange,
+      Forks forks,
       View view) {}
 
   private final Database database;
   private final State state;
+
+  /** The last change of the feed that was known to be committed when the store was opened. */
+  private final long committedAtOpening;
+
   private volatile long deletionsCommitted;
   private long deletionsReclaimed;
 
@@ -75,6 +81,9 @@ public final class Store implements AutoCloseable {
   private Store(Database database) {
     this.database = database;
     state = database.read(State::new);
+    Head head = state.head;
+    boolean isAtStart = head.applied.index() < 0 && head.committedAtStart != 0;
+    committedAtOpening = isAtStart ? head.committedAtStart : head.sequence;
   }
 
   /** Opens a store and checks every block of it. */
@@ -112,7 +121,8 @@ public final class Store implements AutoCloseable {
       forcedFrom.put(proposal.generation(), head.applied);
       head.forcedFrom = Map.copyOf(forcedFrom);
       Map<Long, Long> forcedAfter = new HashMap<>(head.forcedAfter);
-      forcedAfter.put(proposal.generation(), lastPosition);
+      // Other copies may have other entries in place of a log's tail, at the same places of the feed.
+      forcedAfter.put(proposal.generation(), committedAtOpening);
       head.forcedAfter = Map.copyOf(forcedAfter);
       head.lastNode += Lineage.LOST_IDS;
       head.sequence += LOST_CHANGES;
@@ -122,6 +132,7 @@ public final class Store implements AutoCloseable {
     if (proposal.lossy()) {
       UnheardTime.beginLineage(head, proposal.generation(), lastNode);
     }
+    head.committedAtStart = committedAtOpening;
     head.applied = new Position(proposal.generation(), 0, -1);
     Membership membership = head.membership.without(proposal.dismissed());
     for (Member monitor : proposal.enlisted()) {
@@ -132,16 +143,14 @@ public final class Store implements AutoCloseable {
     commit(writing);
   }
 
-  /** Whether a forced recovery in this history went on from less than a copy that reaches there. */
-  public boolean gaveUp(Position other) {
-    var next = new TreeMap<>(state.head.forcedFrom).higherEntry(other.generation());
-    return next != null && other.compareTo(next.getValue()) > 0;
+  /** How many entries its record of changes has. */
+  public long recordedChanges() {
+    return state.head.auditEntries;
   }
 
-  /** For a copy that it {@link #gaveUp}: the last change of the feed that both have, if known. */
-  public @Nullable Long lastSharedWith(Position other) {
-    return state.head.forcedAfter.get(
-        new TreeMap<>(state.head.forcedFrom).higherKey(other.generation()));
+  /** Its changes that the cluster lacks, given how many of all are known to be committed. */
+  public GivenUpReader.Found givenUpBy(StoredFindings cluster, long committed) {
+    return database.read(reading -> new GivenUpReader(reading, state, committed).find(cluster));
   }
 
   /** Gives each report that has changed since, as its monitor found it. */
@@ -234,6 +243,7 @@ public final class Store implements AutoCloseable {
         Map.copyOf(head.sessions),
         head.rosterChangedAt,
         head.lastChange,
+        new Forks(head.forcedFrom, head.forcedAfter),
         view);
   }
 
