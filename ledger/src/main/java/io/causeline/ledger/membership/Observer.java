@@ -8,7 +8,6 @@ import io.causeline.ledger.group.Position;
 import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.ledger.raft.PeerCalls.Call;
-import io.causeline.ledger.store.RosterPages;
 import io.causeline.ledger.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -8,7 +8,6 @@ import io.causeline.ledger.group.Position;
 import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.raft.Replica;
 import io.causeline.ledger.store.Head.Receipt;
-import io.causeline.ledger.store.RosterPages;
 import io.causeline.ledger.store.Store;
 import java.io.IOException;
 import java.util.HashSet;

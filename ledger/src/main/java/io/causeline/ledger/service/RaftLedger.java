@@ -40,7 +40,6 @@ import io.causeline.ledger.raft.Urgency;
 import io.causeline.ledger.security.Loopback;
 import io.causeline.ledger.security.MonitorTrust;
 import io.causeline.ledger.security.RenewedCredentials;
-import io.causeline.ledger.store.CurrentArchive;
 import io.causeline.ledger.store.RecentChanges;
 import io.causeline.ledger.store.Store;
 import io.causeline.report.Findings;

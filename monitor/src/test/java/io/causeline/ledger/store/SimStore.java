@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.ledger.service.CurrentArchive;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;

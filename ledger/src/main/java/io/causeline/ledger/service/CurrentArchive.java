@@ -1,4 +1,4 @@
-package io.causeline.ledger.store;
+package io.causeline.ledger.service;
 
 import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.AuditEntry;

@@ -1,4 +1,4 @@
-package io.causeline.ledger.store;
+package io.causeline.ledger.membership;
 
 import io.causeline.ledger.View;
 import io.causeline.report.NodeState;
