@@ -1,8 +1,8 @@
 package io.causeline.api;
 
-import io.causeline.ledger.GivenUpChange;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.AuditEntry;
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Revocation;

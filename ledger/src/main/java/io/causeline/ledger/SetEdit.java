@@ -1,10 +1,10 @@
 package io.causeline.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * A new text for one set. It was compiled with the other sets, so it holds only while they stay.

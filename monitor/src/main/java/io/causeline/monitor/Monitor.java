@@ -1,10 +1,10 @@
 package io.causeline.monitor;
 
-import io.causeline.ledger.SetCompiler;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
+import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.View;
 import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.ledger.security.RenewedCredentials;

@@ -1,18 +1,15 @@
 package io.causeline.monitor;
 
-import java.util.Set;
-import java.util.Objects;
-import java.util.Collections;
-import io.causeline.ledger.StoredFindings;
-import io.causeline.ledger.RefusedException;
-import io.causeline.ledger.SetCompiler;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.engine.host.PastRule;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.RuleTags;
+import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldRules;
@@ -20,10 +17,13 @@ import io.causeline.rules.FieldsRead;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.rules.RuleSets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -79,7 +79,8 @@ final class SetEditor {
       all.putAll(texts);
       all.values().removeIf(String::isEmpty);
       try {
-        return edit(Collections.min(texts.keySet()), texts, RuleSets.compile(all), view, restartOthers);
+        return edit(
+            Collections.min(texts.keySet()), texts, RuleSets.compile(all), view, restartOthers);
       } catch (RuleException | Refusal e) {
         throw new RefusedException(String.valueOf(e.getMessage()));
       }
@@ -125,7 +126,8 @@ final class SetEditor {
     }
   }
 
-  private static void refuseToDisturb(String set, Set<String> edited, StoredRules installed, RuleSets next) {
+  private static void refuseToDisturb(
+      String set, Set<String> edited, StoredRules installed, RuleSets next) {
     Map<String, List<String>> disturbed;
     try {
       disturbed = RuleSets.compile(installed.texts()).disturbedBy(set, next);

@@ -40,7 +40,8 @@ final class Ledgers implements AutoCloseable {
     return members.computeIfAbsent(
         at,
         it ->
-            new Member("m" + at, WithMonitors.unusedAddress().member().ledgerAddress(), "", "", ""));
+            new Member(
+                "m" + at, WithMonitors.unusedAddress().member().ledgerAddress(), "", "", ""));
   }
 
   Path dir(int at) {

@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -198,7 +197,8 @@ final class Operators {
     switch (topic) {
       case LINK -> changes.setLink("logs", "https://logs.example/" + number).join();
       case FLEET -> changes.switchFleet(old.equals("off")).join();
-      default -> changes.markGroup(group, old.isEmpty() ? GroupMark.State.MUTED : null, 0, "").join();
+      default ->
+          changes.markGroup(group, old.isEmpty() ? GroupMark.State.MUTED : null, 0, "").join();
     }
     acknowledged.put(topic, valueOf(topic, ledger));
   }
@@ -246,13 +246,29 @@ final class Operators {
     String id = "%032x".formatted(++number);
     Instant now = Instant.now();
     var send =
-        new Event("e", Event.Kind.SEND, "n", "Dock/1", "Dock", null, 1L, false, "Moved", Map.of(), now);
+        new Event(
+            "e", Event.Kind.SEND, "n", "Dock/1", "Dock", null, 1L, false, "Moved", Map.of(), now);
     var report =
         new Report(
-            id, "moving", 1, "never", "", Map.of(), "e", List.of(), null, true, null, now, null,
-            List.of(send), List.of());
+            id,
+            "moving",
+            1,
+            "never",
+            "",
+            Map.of(),
+            "e",
+            List.of(),
+            null,
+            true,
+            null,
+            now,
+            null,
+            List.of(send),
+            List.of());
     var gap = new Gap(id, List.of("moving"), now, now, id, null, null, null, List.of());
-    ledger.submit(new Findings(List.of(report), List.of(gap), List.of(), Map.of(), Map.of())).join();
+    ledger
+        .submit(new Findings(List.of(report), List.of(gap), List.of(), Map.of(), Map.of()))
+        .join();
     reports.add(id);
     gaps.add(id);
   }

@@ -11,8 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +102,8 @@ class RandomRecoveryTest {
   /** The leader goes last, and may take an edit that it can no longer commit. */
   private static void loseAll(Ledgers cluster, @Nullable Operators unlucky) {
     cluster.awaitReady();
-    int leader = Integer.parseInt(String.valueOf(cluster.any().view().health().leader()).substring(1));
+    int leader =
+        Integer.parseInt(String.valueOf(cluster.any().view().health().leader()).substring(1));
     Ledger last = cluster.get(leader);
     Runnable edit = unlucky == null ? () -> {} : unlucky.prepareFailingEdit(last);
     cluster.stopAllBut(leader);

@@ -28,6 +28,9 @@ final class GivenUpRoutes {
         (http, it, to) ->
             backend.applyGivenUp(it.ids(), Query.flag(http, "restartOthers", false), to));
     writes.change(
-        routes, "given-up/discard", Requests.GivenUp.class, (it, to) -> to.discardGivenUp(it.ids()));
+        routes,
+        "given-up/discard",
+        Requests.GivenUp.class,
+        (it, to) -> to.discardGivenUp(it.ids()));
   }
 }

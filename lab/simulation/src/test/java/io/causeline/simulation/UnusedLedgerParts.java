@@ -1,6 +1,5 @@
 package io.causeline.simulation;
 
-import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
@@ -9,6 +8,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Revocation;
+import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;

@@ -2,12 +2,12 @@ package io.causeline.ledger.layout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.causeline.ledger.GivenUpChange;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Member;

@@ -1,8 +1,8 @@
 package io.causeline.ledger.membership;
 
-import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Codec;
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
@@ -81,7 +81,7 @@ public final class RemoteArchive implements StoredFindings {
           value instanceof Written written ? written : null,
           value instanceof String id ? id : null,
           value instanceof AuditEntry entry ? entry : null,
- value instanceof GivenUpChange givenUp ? givenUp : null);
+          value instanceof GivenUpChange givenUp ? givenUp : null);
     }
 
     Record value() {
@@ -292,7 +292,8 @@ public final class RemoteArchive implements StoredFindings {
               archive.audit(asked.text(), asked.sequence(), asked.limit()).stream()
                   .map(it -> new Change<>(0, it))
                   .toList());
-      case GIVEN_UP -> listing(archive.givenUp(id).stream().map(it -> new Change<>(0, it)).toList());
+      case GIVEN_UP ->
+          listing(archive.givenUp(id).stream().map(it -> new Change<>(0, it)).toList());
       case CATALOG -> new Answer(archive.catalog(), List.of(), List.of(), Map.of());
       case SETS -> new Answer(List.of(), List.of(), archive.setsWithHistory(), Map.of());
       case VERSIONS ->

@@ -1,13 +1,13 @@
 package io.causeline.ledger.membership;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Objects;
 import io.causeline.ledger.GivenUp;
 import io.causeline.ledger.View;
 import io.causeline.ledger.group.Membership;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Words what an operator should mend, while the ledger still works. */
@@ -35,7 +35,8 @@ public final class Warnings {
     return givenUp.changes() == 0
         ? null
         : "a recovery gave up changes that are not in force (%s%s); apply or discard them with `causeline monitors given-up`"
-            .formatted(String.join(", ", givenUp.first()), more > 0 ? " and " + more + " more" : "");
+            .formatted(
+                String.join(", ", givenUp.first()), more > 0 ? " and " + more + " more" : "");
   }
 
   private static @Nullable String ofDisks(List<String> voters, View.Storage storage) {

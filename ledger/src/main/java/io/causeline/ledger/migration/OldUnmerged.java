@@ -28,7 +28,8 @@ public record OldUnmerged(
   public static void read(Path file, Consumer<OldUnmerged> consumer) throws IOException {
     try (Stream<String> lines = Files.lines(file)) {
       lines.forEach(
-          it -> consumer.accept(Codec.read(it.getBytes(StandardCharsets.UTF_8), OldUnmerged.class)));
+          it ->
+              consumer.accept(Codec.read(it.getBytes(StandardCharsets.UTF_8), OldUnmerged.class)));
     }
   }
 

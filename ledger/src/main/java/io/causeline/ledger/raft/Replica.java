@@ -1,6 +1,5 @@
 package io.causeline.ledger.raft;
 
-import java.util.OptionalLong;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -219,7 +219,8 @@ public final class Replica implements AutoCloseable {
       keepAside();
       Path copy = copy();
       try {
-        Unmerged.keep(copy, entries -> readBeyond(reach, entries), shared.getAsLong(), fork, folder);
+        Unmerged.keep(
+            copy, entries -> readBeyond(reach, entries), shared.getAsLong(), fork, folder);
       } catch (RocksDBException e) {
         throw new IOException("cannot keep what a recovery gave up: " + e.getMessage(), e);
       } finally {
@@ -318,7 +319,8 @@ public final class Replica implements AutoCloseable {
   private void keepAside() throws IOException {
     Path kept = folder.keepAside(copy(), group());
     if (kept == null) {
-      LOG.warn("a recovery gave up entries that this disk held; there is no room for a lasting copy");
+      LOG.warn(
+          "a recovery gave up entries that this disk held; there is no room for a lasting copy");
     } else {
       LOG.warn("a recovery gave up entries that this disk held; they are kept in {}", kept);
     }

@@ -13,7 +13,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * A copy of a store of which a recovery gave up some. It stays in the ledger's folder until the
- * monitor has handed that in. Its files are hard links, so to make it takes next to no room or time.
+ * monitor has handed that in. Its files are hard links, so to make it takes next to no room or
+ * time.
  *
  * @param sharedThrough the last change of the feed that the cluster is sure to have had
  * @param committedEntries how many entries of its record of changes are known to be committed

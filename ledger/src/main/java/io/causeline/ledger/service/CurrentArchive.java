@@ -1,7 +1,7 @@
 package io.causeline.ledger.service;
 
-import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.AuditEntry;
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;

@@ -1,12 +1,12 @@
 package io.causeline.ledger.service;
 
-import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Revocation;

@@ -1,6 +1,5 @@
 package io.causeline.ledger.service;
 
-import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
@@ -14,6 +13,7 @@ import io.causeline.ledger.OvertakenException;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Series;
+import io.causeline.ledger.SetCompiler;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.UnavailableException;

@@ -1,14 +1,14 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.layout.KeptChange;
-import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Codec;
+import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.layout.KeptChange;
 import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.layout.Layout.StoredGap;
 import io.causeline.ledger.layout.Layout.StoredReport;

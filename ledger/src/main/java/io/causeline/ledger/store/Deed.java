@@ -103,7 +103,8 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
     } else if (command instanceof Command.Dismiss dismiss) {
       return new Deed("monitors remove", null, dismiss.name());
     } else if (command instanceof Command.DecideGivenUp wish) {
-      return new Deed(GIVEN_UP, null, (wish.applies() ? "apply " : "discard ") + listed(wish.ids()));
+      return new Deed(
+          GIVEN_UP, null, (wish.applies() ? "apply " : "discard ") + listed(wish.ids()));
     } else if (command instanceof Command.Revoke revoke) {
       return new Deed(
           "revoke", null, listed(revoke.certificates().stream().map(Deed::name).toList()));

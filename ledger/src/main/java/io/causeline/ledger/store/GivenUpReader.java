@@ -80,7 +80,8 @@ public final class GivenUpReader {
         });
     List<KeptChange> changes = new ArrayList<>(byId.values());
     // An earlier recovery left these waiting, and the cluster may have lost them with this one.
-    stored.ascend(Layout.GIVEN_UP, "", (id, json) -> changes.add(Codec.read(json, KeptChange.class)));
+    stored.ascend(
+        Layout.GIVEN_UP, "", (id, json) -> changes.add(Codec.read(json, KeptChange.class)));
     stored.ascend(Layout.settled(""), "", (id, none) -> replaced.add(id));
     List<Revocation> revocations =
         state.head.revoked.entrySet().stream()

@@ -71,7 +71,8 @@ final class GivenUpWriter {
         throw new RefusedException("someone who edited the set " + set + " has been revoked");
       }
       authors.put(
-          set, new Author(made.by(), Author.MONITORS.name(), made.certificate(), null, made.note()));
+          set,
+          new Author(made.by(), Author.MONITORS.name(), made.certificate(), null, made.note()));
     }
     install(back.edit(), authors::get);
     for (Command.ReturningSet one : back.sets()) {

@@ -1,13 +1,12 @@
 package io.causeline.ledger.store;
 
-import java.util.stream.Collectors;
-import io.causeline.ledger.GivenUp;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Deletions;
 import io.causeline.ledger.Format;
+import io.causeline.ledger.GivenUp;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Meter;
 import io.causeline.ledger.Overdue;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +98,9 @@ public final class Head implements Cloneable {
   /** For each forced recovery, by its generation, the position that it went on from. */
   Map<Long, Position> forcedFrom = Map.of();
 
-  /** For each of those since format 11, the last change of the feed that it knew to be committed. */
+  /**
+   * For each of those since format 11, the last change of the feed that it knew to be committed.
+   */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   Map<Long, Long> forcedAfter = Map.of();
 

@@ -1,11 +1,11 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Revocation;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Times;
 import java.time.Duration;
 import java.util.HashMap;

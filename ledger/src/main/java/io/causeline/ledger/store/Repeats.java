@@ -57,7 +57,10 @@ final class Repeats {
       return new Repeat("webhook " + remove.id(), command);
     } else if (command instanceof Command.AddWebhook add) {
       StoredWebhook added =
-          state.webhooks.all().stream().filter(add.webhook()::hasSetAndUrlOf).findAny().orElseThrow();
+          state.webhooks.all().stream()
+              .filter(add.webhook()::hasSetAndUrlOf)
+              .findAny()
+              .orElseThrow();
       var bare = new StoredWebhook(added.id(), "", added.set());
       return new Repeat("webhook " + added.id(), new Command.AddWebhook(bare));
     } else if (command instanceof Command.DeleteReports || command instanceof Command.Revoke) {

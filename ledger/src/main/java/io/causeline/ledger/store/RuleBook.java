@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import java.util.function.ToIntFunction;
 import io.causeline.ledger.NamedSet;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.RuleTags;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,10 @@ public record RuleBook(
     return Stream.concat(
             current.sets().stream().filter(set -> !changed.containsKey(set.name())),
             changed.entrySet().stream()
-                .map(it -> new NamedSet(it.getKey(), setVersion.applyAsInt(it.getKey()), now, it.getValue())))
+                .map(
+                    it ->
+                        new NamedSet(
+                            it.getKey(), setVersion.applyAsInt(it.getKey()), now, it.getValue())))
         .filter(set -> !set.text().isEmpty())
         .sorted(Comparator.comparing(NamedSet::name))
         .toList();

@@ -1,7 +1,6 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.Author;
-import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.disk.Database;

@@ -348,7 +348,8 @@ public final class State {
   void edit(SetEdit edit, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
     boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(head.entryFormat);
-    RuleBook next = rules.apply(edit, set -> nextVersionOf(set, writing), head.time, head.entryFormat);
+    RuleBook next =
+        rules.apply(edit, set -> nextVersionOf(set, writing), head.time, head.entryFormat);
     if (keepsAlerts) {
       GroupMarks.tieToClauses(rules, head, writing);
       GroupMarks.follow(rules.current(), next.current(), head, writing);
@@ -359,7 +360,8 @@ public final class State {
               if (!text.equals(rules.current().textOf(set))) {
                 int version = nextVersionOf(set, writing);
                 List<String> names = next.current().rulesOf(set);
-                SetHistory.add(writing, set, new SetVersion(version, Times.instant(head.time), names, text));
+                SetHistory.add(
+                    writing, set, new SetVersion(version, Times.instant(head.time), names, text));
               }
             });
     UnorderedReaches.follow(edit.rules(), rules.current(), next.current(), head);

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.group.Forks;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
@@ -9,6 +8,7 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.ledger.Views;
 import io.causeline.ledger.disk.Database;
+import io.causeline.ledger.group.Forks;
 import io.causeline.ledger.group.Membership;
 import io.causeline.ledger.group.Position;
 import io.causeline.ledger.group.Proposal;
@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -121,7 +120,8 @@ public final class Store implements AutoCloseable {
       forcedFrom.put(proposal.generation(), head.applied);
       head.forcedFrom = Map.copyOf(forcedFrom);
       Map<Long, Long> forcedAfter = new HashMap<>(head.forcedAfter);
-      // Other copies may have other entries in place of a log's tail, at the same places of the feed.
+      // Other copies may have other entries in place of a log's tail, at the same places of the
+      // feed.
       forcedAfter.put(proposal.generation(), committedAtOpening);
       head.forcedAfter = Map.copyOf(forcedAfter);
       head.lastNode += Lineage.LOST_IDS;

@@ -232,7 +232,8 @@ class QuietReportsTest {
     var untagged = new StoredRules(tagged.version(), tagged.appliedAt(), "", tagged.rules(), 0);
     var book = new RuleBook(untagged, List.of(), tagged.version(), 1);
 
-    RuleTags tags = book.apply(edit(true), set -> 1, store.now, Format.CURRENT).current().tagsOf("even");
+    RuleTags tags =
+        book.apply(edit(true), set -> 1, store.now, Format.CURRENT).current().tagsOf("even");
 
     assertThat(tags.demotedAt()).isEqualTo(store.now);
   }

@@ -2,7 +2,6 @@ package io.causeline.ledger.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causeline.ledger.service.CurrentArchive;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
@@ -17,6 +16,7 @@ import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.raft.FindingsSplitter;
 import io.causeline.ledger.raft.LateGaps;
+import io.causeline.ledger.service.CurrentArchive;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
