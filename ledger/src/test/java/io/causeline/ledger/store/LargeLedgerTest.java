@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.membership.RosterPages;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
