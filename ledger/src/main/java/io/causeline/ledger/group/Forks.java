@@ -1,5 +1,6 @@
 package io.causeline.ledger.group;
 
+import java.util.Objects;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -23,7 +24,7 @@ public record Forks(Map<Long, Position> from, Map<Long, Long> sharedThrough) {
    */
   public OptionalLong partingFrom(Forks other, Position reach) {
     boolean gaveUp =
-        beyond(other).anyMatch(it -> reach.compareTo(from.get(it)) > 0)
+        beyond(other).anyMatch(it -> reach.compareTo(Objects.requireNonNull(from.get(it))) > 0)
             || other.beyond(this).findAny().isPresent();
     return gaveUp
         ? Stream.concat(sharedBeyond(other), other.sharedBeyond(this)).mapToLong(it -> it).min()

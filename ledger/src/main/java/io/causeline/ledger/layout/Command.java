@@ -246,6 +246,8 @@ public sealed interface Command {
   record BringBack(SetEdit edit, List<ReturningSet> sets) implements Command {}
 
   /**
+   * The last given-up edit of one set.
+   *
    * @param applies the times of the set's applies that the edit's history knew
    * @param certificates those of everyone who has edited the set since the histories parted
    */

@@ -2,11 +2,11 @@ package io.causeline.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.membership.RosterPages;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.membership.RosterPages;
 import io.causeline.ledger.membership.StateFeed;
 import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.report.NodeState;
