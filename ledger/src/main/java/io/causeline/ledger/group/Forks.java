@@ -1,7 +1,7 @@
 package io.causeline.ledger.group;
 
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
