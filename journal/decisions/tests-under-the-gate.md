@@ -29,4 +29,5 @@ The frameworks' methods are rewritten apart from the hooks. A hook that does not
 | Any window that outlasts its test | Tests take milliseconds, so no missing reply would ever fail, though the actors live on through the window |
 | **The test has ended, and so has an actor system, the JVM, or an actor of the chain** | Chosen |
 
-Such a window is printed as `NOT JUDGED`, and is skipped in the XML. It is the gate that sets it aside: the monitor's verdict is unchanged, and an event that came late is still a violation.
+Only the test's real end counts, and not its ending a system, since a test of a failover goes on after that.
+Such a window is printed as `NOT JUDGED`, and fails the gate unless `--allow-not-judged` is given: passing it by default let a rule through that nobody had checked. It is the gate that sets it aside: the monitor's verdict is unchanged, and an event that came late is still a violation.

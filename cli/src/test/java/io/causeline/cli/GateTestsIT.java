@@ -35,11 +35,14 @@ class GateTestsIT {
         public record Hurry(int id) {}
         public record Order(int id) {}
         public record Done(int id) {}
+        public record Split(int id) {}
+        public record Part(int id) {}
 
         public static class Cart extends AbstractActor {
           public Receive createReceive() {
             return receiveBuilder()
                 .match(Add.class, add -> sender().tell(new Added(add.quantity()), self()))
+                .match(Split.class, split -> self().tell(new Part(split.id()), self()))
                 .matchAny(other -> {})
                 .build();
           }
@@ -81,6 +84,19 @@ class GateTestsIT {
           Thread.sleep(1000);
         }
 
+        @Test void endsAnotherSystemAndWaits() throws Exception {
+          ActorSystem other = ActorSystem.create("other", system.settings().config());
+          cart.tell(new Hurry(2), null);
+          add(2);
+          other.terminate();
+          Thread.sleep(1000);
+        }
+
+        @Test void leavesAfterOneOfTwo() {
+          cart.tell(new Split(1), null);
+          add(2);
+        }
+
         @Test void leavesAtOnce() {
           cart.tell(new Order(1), null);
         }
@@ -100,13 +116,17 @@ class GateTestsIT {
       """
       rule few { never Cart sends Added(quantity: q) where q > 100 }
       rule quick { when Cart receives Hurry(id: i) must cause Cart sends Done(id: i) within 200ms }
-      rule done { when Cart receives Order(id: i) must cause Cart sends Done(id: i) within 5s }
+      rule done { when Cart receives Order(id: i) must cause Cart sends Done(id: i) within 8s }
+      rule both { when Cart receives Split(id: i) must cause 2 of Cart sends Part(id: i) within 8s }
       """;
+
+  private static final String NOT_JUDGED =
+      "4 windows not judged; let the tests wait, or give --allow-not-judged";
 
   @TempDir Path dir;
 
   @Test
-  void itNamesTheTestsThatBrokeRulesAndSparesATeardown() throws Exception {
+  void itNamesTheTestsThatBrokeRulesAndTellsThemFromATeardown() throws Exception {
     Path xml = dir.resolve("results/gate.xml");
     Packaged.Result result =
         Packaged.run(
@@ -126,7 +146,10 @@ class GateTestsIT {
         .as(result.out() + result.err())
         .containsExactlyInAnyOrder(
             "NOT JUDGED: the end of CartTest.leavesAtOnce cut short 2 windows of done",
-            "FAILED: 6 violations",
+            "NOT JUDGED: the end of CartTest.leavesAfterOneOfTwo cut short 2 windows of both",
+            "FAILED: " + NOT_JUDGED,
+            "FAILED: 8 violations",
+            "  CartTest.endsAnotherSystemAndWaits broke quick 2 times",
             "  CartTest.addsMany broke few 2 times",
             "  CartTest.addsManyInATask broke few 2 times",
             "  CartTest.waitsInVain broke quick 2 times");
@@ -136,6 +159,10 @@ class GateTestsIT {
             "CartTest addsManyInATask [few] failure",
             "CartTest waitsInVain [quick] failure",
             "CartTest leavesAtOnce [done] skipped",
+            "CartTest endsAnotherSystemAndWaits [quick] failure",
+            "CartTest leavesAfterOneOfTwo [both] skipped",
+            "causeline " + NOT_JUDGED + " failure",
+            "causeline both skipped",
             "causeline done skipped");
   }
 

@@ -76,6 +76,11 @@ public final class GateCommand implements Callable<Integer> {
   boolean allowsUntriggered;
 
   @Option(
+      names = "--allow-not-judged",
+      description = "Pass a window that the end of its test cut short.")
+  boolean allowsNotJudged;
+
+  @Option(
       names = "--junit-xml",
       paramLabel = "FILE",
       description = "Also write the result there, as JUnit's XML.")
@@ -164,6 +169,11 @@ public final class GateCommand implements Callable<Integer> {
     }
     if (strict && !unseen.isEmpty()) {
       failures.add(Text.count(unseen.size(), "name") + " that no agent saw");
+    }
+    if (!allowsNotJudged && !violations.cutShort.isEmpty()) {
+      failures.add(
+          Text.count(violations.countCutShort(), "window")
+              + " not judged; let the tests wait, or give --allow-not-judged");
     }
     if (xml != null) {
       new GateXml(status, violations, failures).write(xml);

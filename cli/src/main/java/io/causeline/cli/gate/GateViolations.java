@@ -1,5 +1,6 @@
 package io.causeline.cli.gate;
 
+import java.util.Optional;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
@@ -130,22 +131,26 @@ final class GateViolations {
             .mapToLong(it -> Times.micros(it.time()))
             .min()
             .orElse(deadline);
-    List<TestEnd> inTime = ends.stream().filter(it -> it.micros() < deadline).toList();
-    Set<Long> processes =
-        inTime.stream()
-            .filter(it -> it.test() != null && tests.contains(it.test()))
-            .map(TestEnd::process)
-            .collect(Collectors.toSet());
-    return !processes.isEmpty()
-        && awaitsEvent(report)
-        && (report.events().stream()
-                .anyMatch(it -> it.kind() == Event.Kind.STOP && Times.micros(it.time()) > begun)
-            || inTime.stream()
-                .anyMatch(
-                    it ->
-                        it.test() == null
-                            && it.micros() >= begun
-                            && processes.contains(it.process())));
+    List<TestEnd> runs = tests.stream().flatMap(test -> runAt(begun, test).stream()).toList();
+    if (runs.isEmpty()
+        || runs.size() < tests.size()
+        || runs.stream().anyMatch(run -> run.micros() >= deadline)
+        || !awaitsEvent(report)) {
+      return false;
+    }
+    Set<Long> processes = runs.stream().map(TestEnd::process).collect(Collectors.toSet());
+    return report.events().stream()
+            .anyMatch(it -> it.kind() == Event.Kind.STOP && Times.micros(it.time()) > begun)
+        || ends.stream()
+            .filter(it -> it.test() == null && processes.contains(it.process()))
+            .anyMatch(it -> it.micros() >= begun && it.micros() < deadline);
+  }
+
+  /** A test may run more than once. This is the last run that had begun by then. */
+  private Optional<TestEnd> runAt(long micros, TestName test) {
+    return ends.stream()
+        .filter(it -> test.equals(it.test()) && it.begun() <= micros)
+        .max(Comparator.comparingLong(TestEnd::begun).thenComparingLong(TestEnd::micros));
   }
 
   /** One that came too late has shown that the window was too short. */
@@ -157,6 +162,14 @@ final class GateViolations {
             .orElseThrow()
             .clauses()
             .get(report.clause() - 1);
-    return clause.relation().forward() && report.missing() != null && report.matches().isEmpty();
+    if (!clause.relation().forward() || clause.negated()) {
+      return false;
+    }
+    // Of several that are due, some may have come.
+    return clause.count() > 1
+        ? report.events().stream()
+            .filter(it -> report.matches().contains(it.id()))
+            .noneMatch(it -> it.time().isAfter(report.settledAt()))
+        : report.missing() != null && report.matches().isEmpty();
   }
 }

@@ -26,7 +26,7 @@ public final class RunningTests {
   private static final Pattern JUNIT_4 = Pattern.compile("(.*)\\(([^()]+)\\)", Pattern.DOTALL);
 
   /** A thread that waits for some tests may run others meanwhile. */
-  private record Running(@Nullable TestName test, @Nullable Running outer) {}
+  private record Running(@Nullable TestName test, long begun, @Nullable Running outer) {}
 
   private static final ThreadLocal<@Nullable Running> RUNNING = new ThreadLocal<>();
 
@@ -61,19 +61,17 @@ public final class RunningTests {
         () -> {
           Running ended = RUNNING.get();
           if (ended != null) {
-            noteEndOf(ended);
+            if (ended.test != null) {
+              noteEnd(ended.test, ended.begun);
+            }
             use(ended.outer);
           }
         });
   }
 
-  /** A test that ends an actor system is over as far as that system's actors go. */
+  /** The test that ends a system may well go on, as one of a failover does. */
   public static void endSystem() {
-    guarded(
-        () -> {
-          noteEndOf(RUNNING.get());
-          note(null);
-        });
+    guarded(() -> noteEnd(null, 0));
   }
 
   /** Null for an engine, and for a test of one that has no classes and methods. */
@@ -95,7 +93,7 @@ public final class RunningTests {
   }
 
   private static void begin(@Nullable TestName test) {
-    use(new Running(test, RUNNING.get()));
+    use(new Running(test, Math.max(0, Node.recorder().now()), RUNNING.get()));
   }
 
   private static void use(@Nullable Running next) {
@@ -105,19 +103,13 @@ public final class RunningTests {
     Node.recorder().nameThread(Frames.current().context, name);
   }
 
-  private static void noteEndOf(@Nullable Running running) {
-    if (running != null && running.test != null) {
-      note(running.test);
-    }
-  }
-
-  private static void note(@Nullable TestName test) {
+  private static void noteEnd(@Nullable TestName test, long begun) {
     long now = Node.recorder().now();
     Privileged.run(
         () -> {
           String roll = System.getProperty(GateRoll.PROPERTY);
           if (roll != null && now > 0) {
-            append(roll + TestEnd.SUFFIX, new TestEnd(ProcessHandle.current().pid(), now, test));
+            append(roll + TestEnd.SUFFIX, new TestEnd(ProcessHandle.current().pid(), begun, now, test));
           }
         });
   }
