@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import java.util.Set;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.engine.host.PastRule;
@@ -105,13 +106,18 @@ final class SetEditor {
                             tags.put(
                                 rule.name(), new RuleTags(set, rule.labels(), rule.shadow()))));
     Map<String, String> alongside = new HashMap<>(texts);
+    Set<String> off =
+        installed.rules().stream()
+            .filter(rule -> !rule.on())
+            .map(StoredRules.Installed::name)
+            .collect(Collectors.toSet());
     return new SetEdit(
         first,
         Objects.requireNonNull(alongside.remove(first)),
         definitions(next),
         tags,
         installed.versionsBeside(first),
-        FieldsRead.added(installed.texts(), next),
+        FieldsRead.added(installed.texts(), off, next),
         alongside);
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.HashedFields;
 import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.base.ClassNotes;
 import io.causeline.recorder.base.ClassTable;
@@ -55,6 +56,7 @@ public final class AppliedPlan {
   private final @Nullable Sightings sightings;
   private final Namesakes namesakes;
   private final AllowedMethods methods;
+  private final HashedFields secrets;
   private final Set<String> namesNeeded;
   private final Consumer<String> foundName;
   private final AtomicInteger readings = new AtomicInteger();
@@ -136,6 +138,7 @@ public final class AppliedPlan {
     assignment = assigned.number();
     plan = assigned.plan();
     idSecret = assigned.node().cluster();
+    secrets = HashedFields.of(plan.hashedFields());
     idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(assigned.keyPrint());
     hashesByClass =
         plan.kinds().stream()
@@ -425,8 +428,8 @@ public final class AppliedPlan {
     FieldPath[] fields = new FieldPath[names.size()];
     boolean[] hashed = new boolean[names.size()];
     for (int i = 0; i < fields.length; i++) {
-      fields[i] = new FieldPath(type, names.get(i), methods);
       hashed[i] = plan.hashedFields().contains(names.get(i));
+      fields[i] = new FieldPath(type, names.get(i), methods, hashed[i] ? HashedFields.NONE : secrets);
     }
     Shape shape = new Shape(nameOf(type), List.copyOf(types), names, plan.version());
     return new Reading(role, isWatched, shape, fields, hashed);

@@ -13,12 +13,16 @@ public final class FieldsRead {
 
   /**
    * What the next rules read and the installed ones do not, such as {@code Pay.card.number}. A
-   * field that was hashed and no longer is counts as new.
+   * field that was hashed and no longer is counts as new, and so does one that only rules which are
+   * {@code off} had named. What is new in a rule that is off is listed now, and not when it goes on.
    */
-  public static List<String> added(Map<String, String> installedTexts, RuleSets next) {
+  public static List<String> added(Map<String, String> installedTexts, Set<String> off, RuleSets next) {
     Set<String> added = of(next.all());
     try {
-      added.removeAll(of(RuleSets.compile(installedTexts).all()));
+      RuleSet installed = RuleSets.compile(installedTexts).all();
+      added.removeAll(of(installed));
+      added.addAll(of(next.all().without(off)));
+      added.removeAll(of(installed.without(off)));
     } catch (RuleException notBeingChecked) {
       // Agents read nothing for these.
     }

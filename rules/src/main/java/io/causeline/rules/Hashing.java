@@ -1,9 +1,9 @@
 package io.causeline.rules;
 
-import io.causeline.wire.Elements;
+import io.causeline.wire.FieldNames;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,14 +55,6 @@ public record Hashing(List<String> fields, List<String> actorKinds, List<String>
 
   /** {@code cardId} covers every way to read it: {@code pay.getCardId()}, {@code card_id.value}. */
   static boolean covers(String declared, String path) {
-    return dotted(path).contains(dotted(declared));
-  }
-
-  private static String dotted(String path) {
-    String fields =
-        path.replaceAll("(^|\\.)get(\\p{Lu}[^.]*\\(\\))", "$1$2")
-            .replace("()", "")
-            .replace(Elements.EACH, "");
-    return "." + fields.replace("_", "").toLowerCase(Locale.ROOT) + ".";
+    return Collections.indexOfSubList(FieldNames.inPath(path), FieldNames.inPath(declared)) >= 0;
   }
 }

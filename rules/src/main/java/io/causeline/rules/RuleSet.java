@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import java.util.stream.Stream;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import java.util.LinkedHashMap;
@@ -57,7 +58,11 @@ public record RuleSet(
                   return new Capture(event.event(), event.actorKind(), event.type(), fields);
                 })
             .toList();
-    List<String> hashedFields = fieldPaths().stream().filter(hashing::hidesField).toList();
+    // An agent needs the declarations too, to know a hashed field that is read by another name.
+    List<String> hashedFields =
+        Stream.concat(fieldPaths().stream().filter(hashing::hidesField), hashing.fields().stream())
+            .distinct()
+            .toList();
     List<String> passed =
         rules.stream()
             .flatMap(rule -> rule.clauses().stream())

@@ -109,7 +109,8 @@ public record RuleSets(Map<String, RuleSet> bySet) {
 
   /**
    * By set, the rules of other sets whose values an edit of one set would hash in another way. What
-   * they remember could then not be compared with what comes.
+   * they remember could then not be compared with what comes. Their {@code show} lines are listed
+   * too.
    */
   public Map<String, List<String>> disturbedBy(String editedSet, RuleSets next) {
     // While any kind is hashed, agents hide other actors' ids too, and any rule may need those.
@@ -118,11 +119,14 @@ public record RuleSets(Map<String, RuleSet> bySet) {
     bySet.forEach(
         (set, before) -> {
           List<String> kept = next.of(set).rules().stream().map(Rule::fingerprint).toList();
-          List<String> names =
-              before.rules().stream()
-                  .filter(rule -> idsChange || !kept.contains(rule.fingerprint()))
-                  .map(Rule::name)
-                  .toList();
+          List<String> names = new ArrayList<>();
+          before.rules().stream()
+              .filter(rule -> idsChange || !kept.contains(rule.fingerprint()))
+              .forEach(rule -> names.add(rule.name()));
+          Hashing after = next.of(set).hashing();
+          before.shown().stream()
+              .filter(path -> before.hashing().hidesField(path) != after.hidesField(path))
+              .forEach(path -> names.add("show " + path));
           if (!set.equals(editedSet) && !names.isEmpty()) {
             disturbed.put(set, names);
           }

@@ -56,6 +56,16 @@ class RuleSetsTest {
   }
 
   @Test
+  void aHashThatComesOrGoesDisturbsASetThatShowsItsField() throws Exception {
+    RuleSets plain = beside("show card show order", LOST);
+    RuleSets hashed = beside("show card show order", "hash field card " + LOST);
+
+    assertThat(hashed.disturbedBy("docks", plain))
+        .isEqualTo(plain.disturbedBy("docks", hashed))
+        .isEqualTo(Map.of("payments", List.of("show card")));
+  }
+
+  @Test
   void aNameMeansOneThingInACluster() throws Exception {
     String till = "actor Till = name \"t*\" ";
 

@@ -27,11 +27,14 @@ final class ScalaApplication {
   private final ClassIndex classes;
   private final Map<String, Object> samples = new HashMap<>();
 
+  /** By names that begin with the path which is to be hashed. */
+  final Map<String, Object> withCards = new HashMap<>();
+
   ScalaApplication(int version, Path folder) throws IOException, ReflectiveOperationException {
     Files.createDirectories(folder);
     List<String> arguments = new ArrayList<>(List.of("-nowarn", "-classpath", CLASS_PATH));
     arguments.addAll(List.of("-d", folder.toString()));
-    Stream.of("Messages.scala", version == 2 ? "Actors.scala" : "Enums.scala")
+    Stream.of("Messages.scala", "Hashed.scala", version == 2 ? "Actors.scala" : "Enums.scala")
         .forEach(file -> arguments.add(SOURCES.resolve(file).toString()));
     String[] line = arguments.toArray(String[]::new);
     boolean compiled =
@@ -54,6 +57,8 @@ final class ScalaApplication {
       Object found = loader.loadClass("shop." + holder).getMethod("samples").invoke(null);
       ((Map<?, ?>) found).forEach((name, message) -> samples.put((String) name, message));
     }
+    Object found = loader.loadClass("shop.HashedSamples").getMethod("samples").invoke(null);
+    ((Map<?, ?>) found).forEach((name, message) -> withCards.put((String) name, message));
   }
 
   /** What the check says of a file: its warnings, or else it throws. */

@@ -1,5 +1,8 @@
 package io.causeline.rules;
 
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +28,25 @@ class ScalaApplicationTest {
     var scala3 = new FutureTask<>(() -> new ScalaApplication(3, dir.resolve("3")));
     new Thread(scala3).start();
     both = List.of(new ScalaApplication(2, dir.resolve("2")), scala3.get());
+  }
+
+  @Test
+  void noFieldOrMethodGivesAHashedValue() {
+    Map<String, List<String>> leaks = new TreeMap<>();
+    for (ScalaApplication application : both) {
+      application.withCards.forEach(
+          (name, message) -> {
+            String hashed = name.split(" ", -1)[0];
+            leaks.computeIfAbsent(name, none -> new ArrayList<>()).addAll(MarkedValue.leaks(message, hashed));
+            var beside = MarkedValue.read(message, List.of(hashed), List.of("order", "copy$default$1()"));
+            if (beside.containsKey("order")) {
+              assertThat(beside.values()).as(name).containsOnly("o1");
+            }
+          });
+    }
+    leaks.values().removeIf(List::isEmpty);
+
+    assertThat(leaks).isEmpty();
   }
 
   @ParameterizedTest

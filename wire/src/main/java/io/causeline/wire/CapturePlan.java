@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * All that an agent knows of the rules: which events to record in full, and which fields to read.
  *
  * @param shown fields to read from every message that has them
- * @param hashedFields paths of fields that leave only as a keyed hash
+ * @param hashedFields paths of fields that leave only as a keyed hash, whether or not they are read
  * @param hashedKinds kinds of actor whose ids leave only as a keyed hash
  * @param passedKinds kinds of actor that a {@code through} names
  */
@@ -114,6 +114,10 @@ public record CapturePlan(
       }
     }
     return needed;
+  }
+
+  public boolean reads(String path) {
+    return shown.contains(path) || captures.stream().anyMatch(it -> it.fields().contains(path));
   }
 
   public Set<String> allNamesNeeded() {

@@ -1,5 +1,6 @@
 package io.causeline.wire;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,15 @@ public final class FieldNames {
   /** The name that a field has in its source. */
   public static String inSource(String stored) {
     return stored.indexOf('$') < 0 ? stored : ADDED.matcher(stored).replaceAll("");
+  }
+
+  /** The names in a path, as {@code hash field} compares them: {@code getCardId()} is cardid. */
+  public static List<String> inPath(String path) {
+    String fields =
+        path.replaceAll("(^|\\.)get(\\p{Lu}[^.]*\\(\\))", "$1$2")
+            .replace("()", "")
+            .replace(Elements.EACH, "");
+    return List.of(loosely(fields).split("\\.", -1));
   }
 
   /** What {@code ship_id} in a protobuf schema shares with the generated {@code shipId_}. */

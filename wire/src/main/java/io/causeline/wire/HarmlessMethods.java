@@ -102,10 +102,15 @@ public final class HarmlessMethods {
     return className.replaceFirst("[$]+$", "").replace('$', '.') + "." + method;
   }
 
+  /** Whether the class is an immutable value that holds no object of the application's. */
+  public static boolean isValue(String className) {
+    return VALUES.matcher(className).matches();
+  }
+
   private static boolean isPure(String className, String method) {
     return method.equals("getClass")
         || (className.equals("java.lang.Class") && method.matches("get(Simple)?Name"))
-        || (VALUES.matcher(className).matches() && !UNFIT_OF_VALUES.matcher(method).matches())
+        || (isValue(className) && !UNFIT_OF_VALUES.matcher(method).matches())
         || (HOLDERS.matcher(className).matches() && PURE_OF_HOLDERS.matcher(method).matches());
   }
 
@@ -126,7 +131,7 @@ public final class HarmlessMethods {
       throws IOException {
     List<String> interfaces = new ArrayList<>();
     for (String at = from; at != null; ) {
-      ClassNode type = read(at);
+      ClassNode type = read(files, at);
       List<Declaration> own = type == null ? List.of() : declaredIn(type, name, descriptor);
       if (type == null || !own.isEmpty()) {
         return own;
@@ -136,7 +141,7 @@ public final class HarmlessMethods {
     }
     List<Declaration> defaults = new ArrayList<>();
     for (int at = 0; at < interfaces.size(); at++) {
-      ClassNode type = read(interfaces.get(at));
+      ClassNode type = read(files, interfaces.get(at));
       if (type == null) {
         return List.of();
       }
@@ -221,7 +226,7 @@ public final class HarmlessMethods {
             && BOXING.matcher(call.owner + "." + call.name).matches());
   }
 
-  private @Nullable ClassNode read(String name) throws IOException {
+  static @Nullable ClassNode read(ClassFiles files, String name) throws IOException {
     try (InputStream in = files.open(name.replace('/', '.'))) {
       if (in == null) {
         return null;

@@ -1,5 +1,7 @@
 package io.causeline.cli.rules;
 
+import io.causeline.api.Switch;
+import java.util.Set;
 import io.causeline.api.ApiClient;
 import io.causeline.api.SetFile;
 import io.causeline.api.Status;
@@ -29,15 +31,21 @@ final class RuleChanges {
   /** For one set's new text. It throws if that cannot stand beside the other sets. */
   static List<String> on(ApiClient cluster, String set, String fileName, String text)
       throws RuleException {
+    Status status = cluster.status();
+    Set<String> off =
+        status.off().stream()
+            .filter(it -> it.scope() == Switch.Scope.RULE)
+            .map(Switch::name)
+            .collect(Collectors.toSet());
     Map<String, Long> open =
-        cluster.status().rules().stream()
+        status.rules().stream()
             .collect(Collectors.toMap(Status.Rule::name, rule -> rule.counts().open()));
     Map<String, String> texts = cluster.sets().texts();
     RuleSets next = RuleSets.compile(texts, SetFile.checkedName(set), fileName, text);
     try {
       RuleSets installed = RuleSets.compile(texts);
       List<String> lines = between(installed.of(set), next.of(set), open);
-      List<String> reads = FieldsRead.added(texts, next);
+      List<String> reads = FieldsRead.added(texts, off, next);
       if (!reads.isEmpty()) {
         lines.add("Agents also read: " + String.join(", ", reads));
       }

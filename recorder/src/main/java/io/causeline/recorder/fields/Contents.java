@@ -14,6 +14,16 @@ final class Contents {
   private final ClassTable<PathPart> wrappers = new ClassTable<>();
   private final ClassTable<PathPart> constants = new ClassTable<>();
 
+  private final HashedFields secrets;
+
+  Contents() {
+    this(HashedFields.NONE);
+  }
+
+  Contents(HashedFields secrets) {
+    this.secrets = secrets;
+  }
+
   /** What a field stands for: a wrapper's content, a constant's name, or else the value itself. */
   @Nullable Object plain(@Nullable Object stored) throws Throwable {
     Object value = stored;
@@ -38,7 +48,12 @@ final class Contents {
     PathPart known = wrappers.get(type);
     return known != null
         ? known
-        : wrappers.put(type, Privileged.get(() -> Wrappers.contentOf(type)));
+        : wrappers.put(type, Privileged.get(() -> findContent(type)));
+  }
+
+  private PathPart findContent(Class<?> type) {
+    PathPart content = Wrappers.contentOf(type);
+    return content != PathPart.ABSENT && secrets.mayBeIn(type) ? PathPart.UNREADABLE : content;
   }
 
   private PathPart nameOf(Class<?> type) {

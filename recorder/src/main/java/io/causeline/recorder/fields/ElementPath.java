@@ -28,11 +28,11 @@ final class ElementPath {
 
   private final FieldPath ofSide;
 
-  ElementPath(String rest, AllowedMethods methods) {
-    ofElement = FieldPath.fromElement(rest, methods);
+  ElementPath(String rest, AllowedMethods methods, HashedFields secrets) {
+    ofElement = FieldPath.fromElement(rest, methods, secrets);
     Matcher entry = OF_ENTRY.matcher(rest);
     side = entry.matches() ? Side.valueOf(entry.group(1).toUpperCase(Locale.ROOT)) : null;
-    ofSide = side == null ? ofElement : FieldPath.fromElement(entry.group(2), methods);
+    ofSide = side == null ? ofElement : FieldPath.fromElement(entry.group(2), methods, secrets.afterSide(entry.group(1)));
   }
 
   /** Null if the collection cannot be read. It lists one too many of a longer one. */

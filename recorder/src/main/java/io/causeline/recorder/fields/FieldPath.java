@@ -20,20 +20,27 @@ public final class FieldPath {
   private final String head;
 
   private final String[] parts;
-  private final PathPart first;
+  private final Step first;
 
   /** Null while the path is not known to be one or two stored fields. */
   @Stable private @Nullable Stored stored;
 
-  /** The later parts are looked up in the class that each value turns out to have. */
-  private final ClassTable<PathPart>[] later;
-
-  private final Contents contents = new Contents();
+  private final Contents contents;
 
   /** Null unless the parts lead to a collection whose elements are read. */
   private final @Nullable ElementPath elements;
 
   private final AllowedMethods methods;
+
+  /** Whether there are hashed fields that a later part must keep away from. */
+  private final boolean isGuarded;
+
+  /**
+   * One part, as found in one class after the classes before it.
+   *
+   * @param next the next part, in each class that the value turns out to have
+   */
+  private record Step(PathPart member, HashedFields secrets, ClassTable<Step> next) {}
 
   /**
    * A path that needs no look-up.
@@ -63,7 +70,12 @@ public final class FieldPath {
   }
 
   public FieldPath(Class<?> messageClass, String path, AllowedMethods methods) {
-    this(path, methods, part -> PathParts.find(messageClass, part, methods));
+    this(messageClass, path, methods, HashedFields.NONE);
+  }
+
+  /** Whatever of the {@code secrets} the path would reach is unreadable. */
+  public FieldPath(Class<?> messageClass, String path, AllowedMethods methods, HashedFields secrets) {
+    this(path, methods, secrets, messageClass, part -> PathParts.find(messageClass, part, methods));
   }
 
   /** Whether the class lacks the path's first part. */
@@ -72,29 +84,31 @@ public final class FieldPath {
   }
 
   public static FieldPath of(String name, PathPart member) {
-    return new FieldPath(name, AllowedMethods.ONLY_HARMLESS, only -> member);
+    return new FieldPath(name, AllowedMethods.ONLY_HARMLESS, HashedFields.NONE, null, only -> member);
   }
 
   /** For the rest of a path after an element, such as {@code .sku}. It may be empty. */
-  static FieldPath fromElement(String rest, AllowedMethods methods) {
-    return new FieldPath(rest, methods, none -> PathPart.SELF);
+  static FieldPath fromElement(String rest, AllowedMethods methods, HashedFields secrets) {
+    return new FieldPath(rest, methods, secrets, null, none -> PathPart.SELF);
   }
 
-  @SuppressWarnings("unchecked")
-  private FieldPath(String path, AllowedMethods methods, Function<String, PathPart> findFirst) {
+  private FieldPath(String path, AllowedMethods methods, HashedFields secrets, @Nullable Class<?> owner, Function<String, PathPart> findFirst) {
     this.methods = methods;
+    contents = new Contents(secrets);
     int each = path.indexOf(Elements.EACH);
     int end = each < 0 ? path.length() : each + Elements.EACH.length();
     head = path.substring(0, end);
     parts = head.split("\\.");
-    elements = each < 0 ? null : new ElementPath(path.substring(end), methods);
-    first = findFirst.apply(parts[0]);
-    StoredField only = parts.length == 1 && each < 0 ? first.asStored() : null;
-    stored = only == null ? null : new Stored(null, 0, only, only.isWhole());
-    later = (ClassTable<PathPart>[]) new ClassTable<?>[parts.length];
-    for (int part = 1; part < parts.length; part++) {
-      later[part] = new ClassTable<>();
+    isGuarded = parts.length > 1 && !secrets.areNone();
+    first = step(findFirst.apply(parts[0]), owner, 0, secrets);
+    // Paths share the listing of a collection, so this one may never meet the classes on the way.
+    HashedFields within = first.secrets;
+    for (int part = 1; part < parts.length && each >= 0; part++) {
+      within = within.afterUnknown(parts[part]);
     }
+    elements = each < 0 ? null : new ElementPath(path.substring(end), methods, within);
+    StoredField only = parts.length == 1 && each < 0 ? first.member.asStored() : null;
+    stored = only == null ? null : new Stored(null, 0, only, only.isWhole());
   }
 
   public boolean callsMethod() {
@@ -152,6 +166,9 @@ public final class FieldPath {
     var byOwner = listed.at(head);
     if (!byOwner.containsKey(owner)) {
       byOwner.put(owner, each.list(valueIn(owner)));
+    } else if (isGuarded && valueIn(owner) == Values.UNREADABLE) {
+      // A hashed path has listed what this one may not read.
+      return null;
     }
     return byOwner.get(owner);
   }
@@ -168,30 +185,32 @@ public final class FieldPath {
   /** Returns the value, or else the payload into which it has put a primitive. */
   private @Nullable Object walk(Object message, @Nullable Payload into) throws Throwable {
     Object owner = message;
-    PathPart member = first;
+    Step step = first;
     for (int part = 1; part < parts.length; part++) {
-      owner = member.object(owner);
+      owner = step.member.object(owner);
       if (owner == null || owner == Values.UNREADABLE) {
         return Values.UNREADABLE;
       }
-      member = member(part, owner.getClass());
+      Step before = step;
+      step = next(before, part, owner.getClass());
       if (stored == null && parts.length == 2 && elements == null) {
-        learn(owner, member);
+        learn(owner, step.member);
       }
-      if (member == PathPart.ABSENT) {
+      if (step.member == PathPart.ABSENT) {
         Object wrapper = owner;
-        owner = holder(part, owner);
+        owner = holder(before, part, owner);
         if (owner == null) {
           return null;
         }
-        member = member(part, owner.getClass());
-        if (member == PathPart.ABSENT
+        step = next(before, part, owner.getClass());
+        if (step.member == PathPart.ABSENT
             && owner != wrapper
             && parts[part].equals(FieldNames.CONTENT)) {
-          member = PathPart.SELF;
+          step = itself(before, part);
         }
       }
     }
+    PathPart member = step.member;
     return into != null && member.putPrimitive(owner, into)
         ? into
         : contents.plain(member.object(owner));
@@ -199,7 +218,7 @@ public final class FieldPath {
 
   /** The outer field keeps its declared class loaded, so no other can get that one's word. */
   private void learn(Object inner, PathPart second) {
-    StoredField outer = first.asStored();
+    StoredField outer = first.member.asStored();
     StoredField last = second.asStored();
     if (outer != null && last != null && outer.isDeclaredAs(inner.getClass())) {
       stored = new Stored(outer, Direct.classWordToKeep(inner), last, last.isWhole());
@@ -207,10 +226,10 @@ public final class FieldPath {
   }
 
   /** A part that a wrapper lacks is its content's. Null if the wrapper is empty. */
-  private @Nullable Object holder(int part, Object value) throws Throwable {
+  private @Nullable Object holder(Step before, int part, Object value) throws Throwable {
     Object holder = value;
     for (int depth = 0; depth < Contents.DEPTH_MAX && holder != null; depth++) {
-      if (member(part, holder.getClass()) != PathPart.ABSENT) {
+      if (next(before, part, holder.getClass()).member != PathPart.ABSENT) {
         break;
       }
       PathPart content = contents.contentOf(holder.getClass());
@@ -222,9 +241,29 @@ public final class FieldPath {
     return holder;
   }
 
-  private PathPart member(int part, Class<?> type) {
-    PathPart known = later[part].get(type);
-    return known != null ? known : later[part].put(type, find(type, parts[part]));
+  private Step next(Step before, int part, Class<?> type) {
+    Step known = before.next.get(type);
+    return known != null
+        ? known
+        : before.next.put(type, step(find(type, parts[part]), type, part, before.secrets));
+  }
+
+  /** The step for the {@code value} of a wrapper's content, which is kept under no value's class. */
+  private Step itself(Step before, int part) {
+    Step known = before.next.get(void.class);
+    return known != null
+        ? known
+        : before.next.put(void.class, step(PathPart.SELF, null, part, before.secrets));
+  }
+
+  private Step step(PathPart member, @Nullable Class<?> owner, int part, HashedFields before) {
+    if (member == PathPart.ABSENT || member == PathPart.UNREADABLE) {
+      return new Step(member, before, new ClassTable<>());
+    }
+    HashedFields after = owner == null ? before : before.after(owner, parts[part]);
+    boolean isEnd = part == parts.length - 1 && !head.endsWith(Elements.EACH);
+    boolean isSecret = isEnd ? after.areReachedByEnd() : after.areReached();
+    return new Step(isSecret ? PathPart.UNREADABLE : member, after, new ClassTable<>());
   }
 
   private PathPart find(Class<?> type, String part) {

@@ -70,7 +70,7 @@ final class ProtobufFields {
     return Supertypes.named(type, "scalapb.GeneratedMessage") != null;
   }
 
-  private static boolean isOfJava(Class<?> type) {
+  static boolean isOfJava(Class<?> type) {
     Class<?> parent = type.getSuperclass();
     return parent != null && parent.getName().matches(".*\\.protobuf.*\\.Generated[\\w$]+");
   }

@@ -1,0 +1,144 @@
+package io.causeline.recorder.fields;
+
+import io.causeline.wire.FieldNames;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The hashed fields, as seen from some place along a path that is not hashed. Such a path must not
+ * reach one of them by other names, such as {@code copy$default$2()} for {@code card}, or {@code
+ * items.head().card} for {@code items[].card}. It is asked once for each class that a path meets.
+ */
+public final class HashedFields {
+  public static final HashedFields NONE = new HashedFields(Set.of(), Set.of());
+
+  /** These lead into an option, a collection or a tuple, where other ways lead too. */
+  private static final Pattern OF_HOLDERS =
+      Pattern.compile("values?|keys?|keyset|get|orelsethrow|(head|last)(option)?|first|tooption|tostring|[0-9]+");
+
+  private static final Pattern SLOT = Pattern.compile("[0-9]+");
+  private static final Pattern COUNTING =
+      Pattern.compile("(size|length|isEmpty|nonEmpty|isDefined|isPresent)[(][)]");
+
+  /** Each hashed path, as its names. */
+  private final Set<List<String>> all;
+
+  /** What is left of each hashed path that the steps so far have begun. */
+  private final Set<List<String>> ahead;
+
+  private HashedFields(Set<List<String>> all, Set<List<String>> ahead) {
+    this.all = all;
+    this.ahead = ahead;
+  }
+
+  public static HashedFields of(List<String> hashedPaths) {
+    Set<List<String>> all =
+        hashedPaths.stream().map(FieldNames::inPath).collect(Collectors.toSet());
+    Set<List<String>> shortest = new HashSet<>(all);
+    shortest.removeIf(
+        path ->
+            all.stream()
+                .anyMatch(it -> !it.equals(path) && Collections.indexOfSubList(path, it) >= 0));
+    return new HashedFields(shortest, Set.of());
+  }
+
+  boolean areNone() {
+    return all.isEmpty();
+  }
+
+  /** Whether the steps so far have led to a hashed field. */
+  boolean areReached() {
+    return ahead.contains(List.of());
+  }
+
+  /** Whether a path that ends here may give a hashed value, as {@code id} gives {@code id.value}. */
+  boolean areReachedByEnd() {
+    return shortened().contains(List.of());
+  }
+
+  /** After a step to a member that this class has. */
+  HashedFields after(Class<?> owner, String part) {
+    if (all.isEmpty()) {
+      return this;
+    }
+    Set<String> sought = all.stream().flatMap(List::stream).collect(Collectors.toSet());
+    StoredNames step = new StoredNames(owner, part, sought);
+    if (step.isWorkedOut() && step.mayGive(lastNames())) {
+      return new HashedFields(all, Set.of(List.of()));
+    }
+    Set<List<String>> next = passing(step.names());
+    boolean counts = COUNTING.matcher(part).matches() && !StoredNames.isValue(owner);
+    if (step.isWorkedOut() || (step.staysWithinValue() && !counts)) {
+      boolean isSlot = step.names().stream().anyMatch(it -> SLOT.matcher(it).matches());
+      // A tuple's slots are apart, but a map's entry may be given as a tuple.
+      ahead.stream()
+          .filter(it -> it.isEmpty() || !(isSlot && SLOT.matcher(it.get(0)).matches()))
+          .forEach(next::add);
+    }
+    return new HashedFields(all, next);
+  }
+
+  /** After a part whose class is not known: it may be a holder's, or a getter of anything. */
+  HashedFields afterUnknown(String part) {
+    Set<String> names = new HashSet<>(FieldNames.inPath(part));
+    if (part.contains("()")) {
+      all.forEach(names::addAll);
+    }
+    Set<List<String>> next = passing(names);
+    // Whether the step itself reaches a field is found out as it is taken.
+    next.remove(List.of());
+    next.addAll(ahead);
+    return new HashedFields(all, next);
+  }
+
+  /** After the {@code key} or the {@code value} of a map's entry. */
+  HashedFields afterSide(String side) {
+    Set<List<String>> next = passing(Set.of(side));
+    ahead.stream()
+        .filter(it -> it.isEmpty() || !it.get(0).matches("keys?|keyset|values?"))
+        .forEach(next::add);
+    return new HashedFields(all, next);
+  }
+
+  /** Whether a wrapper's only field has the name of a hashed one. */
+  boolean mayBeIn(Class<?> wrapper) {
+    return !all.isEmpty() && !StoredNames.isLibrarys(wrapper) && StoredNames.declares(wrapper, lastNames());
+  }
+
+  private Set<List<String>> passing(Set<String> names) {
+    Set<List<String>> open = shortened();
+    open.addAll(all);
+    return open.stream()
+        .filter(it -> !it.isEmpty() && names.contains(it.get(0)))
+        .map(it -> it.subList(1, it.size()))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** What is ahead, both with and without the steps into holders that it begins with. */
+  private Set<List<String>> shortened() {
+    Set<List<String>> open = new HashSet<>(ahead);
+    for (List<String> rest : ahead) {
+      for (int at = 0; at < rest.size() && OF_HOLDERS.matcher(rest.get(at)).matches(); at++) {
+        open.add(rest.subList(at + 1, rest.size()));
+      }
+    }
+    return open;
+  }
+
+  /** The name of the field in which each hashed value lies. */
+  private Set<String> lastNames() {
+    Set<String> names = new HashSet<>();
+    for (List<String> path : all) {
+      int last = path.size() - 1;
+      while (last > 0 && OF_HOLDERS.matcher(path.get(last)).matches()) {
+        last--;
+      }
+      names.add(path.get(last));
+    }
+    return names;
+  }
+}
