@@ -35,6 +35,10 @@ export async function allGaps(status) {
     }
     for (const { gap } of page.changes) {
       own.gaps.set(gap.id, gap);
+      // The feed keeps only the end of a gap whose class has come.
+      if (gap.id.startsWith("unknown-class-") && gap.from === gap.to) {
+        own.gaps.delete(gap.id);
+      }
     }
     if (page.stalled) {
       // Only the overdue gap can be read, and it must be shown at once.

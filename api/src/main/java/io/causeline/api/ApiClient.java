@@ -1,5 +1,9 @@
 package io.causeline.api;
 
+import io.causeline.ledger.AgentNotes;
+import io.causeline.ledger.Basis;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.GivenUpChange;
@@ -59,6 +63,9 @@ public final class ApiClient {
   /** What each change says of its author. */
   private final Map<String, String> headers;
 
+  /** The basis from before the reads that lead to the next change. Null unless that is noted. */
+  private final @Nullable AtomicReference<@Nullable Long> basisOfReads;
+
   /**
    * Makes no connection yet.
    *
@@ -66,12 +73,21 @@ public final class ApiClient {
    * @param credentials null for a loopback cluster that has none
    */
   public ApiClient(List<String> addresses, @Nullable Credentials credentials) {
-    this(new Connection(addresses.stream().distinct().toList(), credentials), Map.of());
+    this(new Connection(addresses.stream().distinct().toList(), credentials), Map.of(), null);
   }
 
-  private ApiClient(Connection connection, Map<String, String> headers) {
+  private ApiClient(Connection connection, Map<String, String> headers, @Nullable AtomicReference<@Nullable Long> basisOfReads) {
     this.connection = connection;
     this.headers = headers;
+    this.basisOfReads = basisOfReads;
+  }
+
+  /**
+   * A client for one command, whose change rests on what it reads first. The change is refused if
+   * somebody has changed the same thing since that read.
+   */
+  public ApiClient forOneCommand() {
+    return new ApiClient(connection, headers, new AtomicReference<>());
   }
 
   /** A client whose changes are recorded with this note. */
@@ -91,7 +107,7 @@ public final class ApiClient {
   private ApiClient with(String header, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(header, value);
-    return new ApiClient(connection, more);
+    return new ApiClient(connection, more, basisOfReads);
   }
 
   /** The latest changes before the one with this number, latest first; with a set, only its own. */
@@ -236,6 +252,7 @@ public final class ApiClient {
    */
   public List<Gap> gaps(Consumer<List<Gap>> whileStalled) {
     return latest("gaps", Change::gap, Gap::id, whileStalled).stream()
+        .filter(gap -> !AgentNotes.isWithdrawn(gap))
         .sorted(Comparator.comparing(Gap::from))
         .toList();
   }
@@ -607,6 +624,9 @@ public final class ApiClient {
   }
 
   <T> T read(String path, Class<T> type) {
+    if (basisOfReads != null && basisOfReads.get() == null) {
+      basisOfReads.set(basis());
+    }
     return parse(connection.call(path, null, READ_TIMEOUT, PATIENCE), type);
   }
 
@@ -619,7 +639,8 @@ public final class ApiClient {
   /** Each attempt says what it has read, so that none can undo a later change if it is delayed. */
   public byte[] write(String path, Object body) {
     long id = ThreadLocalRandom.current().nextLong();
-    long began = number(connection.call(BASIS, null, READ_TIMEOUT, PATIENCE));
+    Long ofReads = basisOfReads == null ? null : basisOfReads.getAndSet(null);
+    long began = ofReads != null ? ofReads : basis();
     return connection.retrying(
         WRITE_TIMEOUT,
         WRITE_PATIENCE,
@@ -628,6 +649,31 @@ public final class ApiClient {
           var request = new Connection.Post(body, id + " " + began + " " + seen, headers);
           return connection.ask(monitor, path, request, limit);
         });
+  }
+
+  /** Passes on another client's attempt. Only that client can say that it has seen more since. */
+  public byte[] passOn(String path, Object body, Basis theirs) {
+    String basis = theirs.id() + " " + theirs.began() + " " + theirs.seen();
+    var request = new Connection.Post(body, basis, headers);
+    Optional<byte[]> answer =
+        connection.retrying(
+            WRITE_TIMEOUT,
+            WRITE_PATIENCE,
+            (monitor, limit) -> {
+              try {
+                return Optional.of(connection.ask(monitor, path, request, limit));
+              } catch (Refusal refusal) {
+                if (Basis.OUTDATED.equals(refusal.getMessage())) {
+                  return Optional.empty();
+                }
+                throw refusal;
+              }
+            });
+    return answer.orElseThrow(() -> Refusal.unavailable(Basis.OUTDATED));
+  }
+
+  private long basis() {
+    return number(connection.call(BASIS, null, READ_TIMEOUT, PATIENCE));
   }
 
   private static long number(byte[] json) {

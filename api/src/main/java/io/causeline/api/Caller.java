@@ -19,25 +19,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serial of their certificate; null without TLS
  * @param sets the only sets that they may change; null if their role decides
+ * @param personSince when a person's certificate was issued; null for a tool's, and without TLS
  */
 public record Caller(
-    String name, @Nullable String serial, Instant expires, @Nullable List<String> sets) {
+    String name, @Nullable String serial, Instant expires, @Nullable List<String> sets, boolean isAdmin, @Nullable Instant personSince) {
   private static final String ATTRIBUTE = "causeline.caller";
   private static final int TEXT_CHARACTERS_MOST = 256;
 
   static Caller of(X509Certificate certificate) throws SSLPeerUnverifiedException {
+    Access role = Credentials.accessOf(certificate);
+    String name = Credentials.nameOf(certificate);
+    boolean isPerson =
+        (role == Access.READER || role == Access.ADMIN) && !name.equals(role.toolsName());
     return new Caller(
-        Credentials.nameOf(certificate),
+        name,
         Credentials.serialOf(certificate),
         certificate.getNotAfter().toInstant(),
-        Credentials.accessOf(certificate) == Access.READER
-            ? Credentials.setsOf(certificate)
-            : null);
+        role == Access.READER ? Credentials.setsOf(certificate) : null,
+        role == Access.ADMIN,
+        isPerson ? Credentials.timeOfIssue(certificate) : null);
   }
 
   /** Without credentials, only root and this process's own user get in. */
   static Caller ofLocalUser(long id) {
-    return new Caller(id == 0 ? "root" : System.getProperty("user.name"), null, Instant.MAX, null);
+    return new Caller(id == 0 ? "root" : System.getProperty("user.name"), null, Instant.MAX, null, true, null);
   }
 
   public static Caller of(Context http) {
@@ -49,12 +54,15 @@ public record Caller(
   }
 
   /**
-   * The author of the change that a request asks for. A caller may speak for someone else, but is
-   * then named beside them, and cannot give them a right that it lacks.
+   * The author of the change that a request asks for. An admin may speak for someone else, and is
+   * then named beside them.
    */
   public static Author authorOf(Context http) {
     Caller caller = of(http);
     String person = text(http, Requests.FOR);
+    if (person != null && !caller.isAdmin) {
+      throw Refusal.forbidden("only an admin's credential can make a change for someone else");
+    }
     String granted = http.header(Requests.SETS);
     List<String> sets =
         granted == null

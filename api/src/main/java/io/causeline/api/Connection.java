@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each request to whichever monitor answers, and stays with that one while it does. */
 public final class Connection {
-  static final String READY = "/api/v1/ready";
+  public static final String READY = "/api/v1/ready";
   public static final String STREAM_READY = "/api/v1/stream/ready";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long RETRY_MILLIS = 150;

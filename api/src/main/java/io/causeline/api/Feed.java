@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.SkippedPositions;
 import io.causeline.ledger.StoredFindings;
@@ -52,7 +53,7 @@ public final class Feed {
             : !lineageOfPosition.equals(lineage);
     long start = foreign || position > view.sequence() ? 0 : position;
     // Positions do not begin at 1, and the reader of an empty feed must still wait.
-    this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;
+    this.position = start == 0 && view.reports() + view.gaps() == 0 ? view.sequence() : start;
   }
 
   public Feed(
@@ -78,7 +79,7 @@ public final class Feed {
   }
 
   public static String lineageOf(View view) {
-    return Long.toHexString(view.lineageId());
+    return ClusterIds.shownLineage(view);
   }
 
   public long position() {

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.AgentNotes;
 import io.causeline.report.Gap;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,7 +41,7 @@ public final class GapSurvey {
 
   /** Earliest first. */
   public List<Gap> gaps() {
-    return gaps.values().stream().sorted(Comparator.comparing(Gap::from)).toList();
+    return gaps.values().stream().filter(gap -> !AgentNotes.isWithdrawn(gap)).sorted(Comparator.comparing(Gap::from)).toList();
   }
 
   /** Whether a gap lists keys that were not read. */

@@ -54,11 +54,25 @@ public final class Guard implements Handler {
     return LOOPBACK.matcher(host).matches();
   }
 
-  /** For an answer that has no end. */
-  public static void requireStillTrusted(Context http) throws SSLPeerUnverifiedException {
+  /**
+   * Runs after every request, since a read may have waited while its caller lost the right to it.
+   * The ledger checks the author of a change, whose answer must say what it has done.
+   */
+  public static void requireTrustedWithAnswer(Context http) {
+    if ((!changes(http) || http.path().equals(StudiesClient.TRY)) && !http.res().isCommitted()) {
+      requireStillTrusted(http);
+    }
+  }
+
+  /** Call it after something has been read, and before that is sent. */
+  public static void requireStillTrusted(Context http) {
     Recheck recheck = http.attribute(RECHECK);
-    if (recheck != null) {
-      recheck.require();
+    try {
+      if (recheck != null) {
+        recheck.require();
+      }
+    } catch (SSLPeerUnverifiedException e) {
+      throw Refusal.forbidden(String.valueOf(e.getMessage()));
     }
     Runnable further = http.attribute(FURTHER_CHECK);
     if (further != null) {

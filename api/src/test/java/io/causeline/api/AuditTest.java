@@ -30,13 +30,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(90)
 class AuditTest {
   /** A request of each path, and what the record then says. The first words are its route. */
-  private static final String REQUESTS =
+  static final String REQUESTS =
       """
       switches | {"scope":"rule","name":"paid","on":false} | off | docks | rule paid
       groups/{id}/mute | {"seconds":86400,"note":""} | groups mute | docks | of paid, for 1d
       groups/{id}/resolve | {"note":""} | groups resolve | docks | of paid
       groups/{id}/reopen | {} | groups reopen | docks | of paid
-      sets/{set}/webhooks | {"url":"http://127.0.0.1:1/secret"} | webhooks add | docks | on 127.0.0.1
+      sets/{set}/webhooks | {"url":"http://127.0.0.1:1/secret#values"} | webhooks add | docks | on 127.0.0.1, with values
       webhooks/remove | {"id":"HOOK"} | webhooks remove | docks | on 127.0.0.1
       sets/{set} | {"name":"f","text":"second"} | rules apply | docks | version 2
       sets/{set}/revert | {"version":1} | rules apply | docks | version 3
@@ -82,6 +82,11 @@ class AuditTest {
     while (!client.allowFounding() || !client.allReady() || latest().isEmpty()) {
       Thread.sleep(20);
     }
+    furnish(monitor);
+  }
+
+  /** Stores what the {@link #REQUESTS} name. */
+  static void furnish(TestMonitor monitor) throws Exception {
     Ledger ledger = monitor.ledger();
     var rules = Stream.of("paid", "billed").map(it -> new StoredRules.Definition(it, it)).toList();
     var docks = new RuleTags("docks", Map.of(), false);

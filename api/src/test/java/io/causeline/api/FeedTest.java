@@ -1,5 +1,8 @@
 package io.causeline.api;
 
+import java.util.Map;
+import io.causeline.report.Findings;
+import io.causeline.ledger.AgentNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,6 +109,29 @@ class FeedTest {
       assertThat(first.readAllBytes()).isEqualTo(second.readAllBytes()).isEqualTo(answer);
     }
     assertThat(answers.hold(answer)).isInstanceOf(ByteArrayInputStream.class);
+  }
+
+  @Test
+  void aReaderWhoHadAGapOpenGetsItsEndAfterItIsWithdrawn() throws Exception {
+    String id = AgentNotes.GAP + "1";
+    Gap open = new Gap(id, List.of("r"), Samples.START, null, "", null, null, null, List.of());
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(List.of(), open);
+      long place = get(server, "changes").get("next").asLong();
+      monitor.store(List.of(), open.endingAt(Samples.START.plusSeconds(9)));
+      monitor.ledger().submit(new Findings(List.of(), List.of(), List.of(id), Map.of(), Map.of())).join();
+
+      for (String path : List.of("changes?", "changes?waitMs=1&", "gaps?", "gaps?brief=true&")) {
+        JsonNode changes = get(server, path + "after=" + place).get("changes");
+        assertThat(changes.findValuesAsText("id")).as(path).containsExactly(id);
+        assertThat(changes.findValue("to")).as(path).isEqualTo(changes.findValue("from"));
+        assertThat(get(server, path + "after=0").get("changes")).as(path).isEmpty();
+      }
+      monitor.store(Samples.reports(0, 1, "paid"));
+      assertThat(monitor.ledger().view().gaps()).isZero();
+      assertThat(new ApiClient(List.of("127.0.0.1:" + server.port()), null).gaps()).isEmpty();
+    }
   }
 
   @Test

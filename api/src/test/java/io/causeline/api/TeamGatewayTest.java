@@ -45,41 +45,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * With a provider that gives out whatever token it is told to. The page's tests have a real one.
+ * With a {@link TestProvider}. The page's tests have a real one.
  */
 @Timeout(60)
 class TeamGatewayTest {
   private static final String PUBLIC = "https://causeline.example";
-  private static final String SECRET = "a secret that is long enough to sign with";
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   @TempDir static Path dir;
-  private static RSAKey key;
-  private static HttpServer provider;
+  private static TestProvider provider;
   private static TestMonitor monitor;
   private static ApiServer server;
   private static ApiClient cluster;
   private static TeamGateway gateway;
-  private static volatile String idToken = "";
   private static volatile Duration ahead = Duration.ZERO;
 
   @BeforeAll
   static void start() throws Exception {
-    key = new RSAKeyGenerator(2048).keyID("k").generate();
-    provider = HttpServer.create(TestMonitor.ANY_PORT, 0);
-    serve(
-        "/.well-known/openid-configuration",
-        () ->
-            """
-            {"issuer": "$", "authorization_endpoint": "$/auth", "token_endpoint": "$/token",
-             "jwks_uri": "$/keys", "subject_types_supported": ["public"]}"""
-                .replace("$", issuer()));
-    serve("/keys", () -> new JWKSet(key).toString());
-    serve(
-        "/token",
-        () ->
-            "{\"access_token\":\"a\",\"token_type\":\"Bearer\",\"id_token\":\"" + idToken + "\"}");
-    provider.start();
+    provider = new TestProvider(dir);
     monitor = new TestMonitor(dir.resolve("ledger"));
     server = monitor.serve();
     cluster = new ApiClient(List.of("127.0.0.1:" + server.port()), null);
@@ -88,7 +71,7 @@ class TeamGatewayTest {
             cluster,
             TestMonitor.ANY_PORT,
             "https://Causeline.example:443/",
-            settings("readers = staff\r\nadmins = ACME\\sre\r\nset.docks = docks, yard\r\n"),
+            provider.settings("readers = staff\r\nadmins = ACME\\sre\r\nset.docks = docks, yard\r\n"),
             () -> Instant.now().plus(ahead));
   }
 
@@ -97,7 +80,7 @@ class TeamGatewayTest {
     gateway.close();
     server.close();
     monitor.close();
-    provider.stop(0);
+    provider.close();
   }
 
   @Test
@@ -127,15 +110,39 @@ class TeamGatewayTest {
     HttpResponse<String> back = signIn(fault, "");
     assertThat(back.statusCode()).as(back.body()).isEqualTo(401);
     assertThat(back.headers().allValues("Set-Cookie")).noneMatch(it -> it.contains("session"));
-    assertThat(get("api/v1/status", "Authorization", "Bearer " + idToken).statusCode())
+    assertThat(get("api/v1/status", "Authorization", "Bearer " + provider.idToken).statusCode())
         .isEqualTo(401);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"just expired", "null expiry"})
+  void aProgramsTokenGetsNoGrace(String fault) throws Exception {
+    String bearer = "Bearer " + provider.token(fault, "", "staff");
+
+    assertThat(get("api/v1/status", "Authorization", bearer).statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void aRequestThatWaitsDoesNotOutlastItsSession() throws Exception {
+    String session = cookie(signIn("sound", ""), "session");
+    var waiting =
+        HTTP.sendAsync(
+            request("api/v1/changes?kinds=report&waitMs=20000", "Cookie", session).build(),
+            HttpResponse.BodyHandlers.ofString());
+    // However late that request arrives, it must be refused.
+    Thread.sleep(300);
+    assertThat(post("auth/logout", "{}", "Cookie", session)).isEqualTo(200);
+    monitor.store(Samples.reports(0, 1, "paid"));
+
+    assertThat(waiting.get().statusCode()).isEqualTo(401);
+    assertThat(waiting.get().body()).doesNotContain("paid");
   }
 
   @Test
   void aSignInMustBeTheOneThatThisBrowserBegan() throws Exception {
     assertThat(signIn("nonce", "").statusCode()).isEqualTo(401);
     HttpResponse<String> begun = get("auth/login");
-    idToken = token("sound", parameter(begun, "nonce"), "docks");
+    provider.idToken = provider.token("sound", parameter(begun, "nonce"), "docks");
     String callback = "auth/callback?code=c&state=" + parameter(begun, "state");
     assertThat(get(callback, "Cookie", cookie(get("auth/login"), "")).statusCode()).isEqualTo(401);
     assertThat(get(callback, "Cookie", cookie(begun, "")).statusCode()).isEqualTo(302);
@@ -150,7 +157,7 @@ class TeamGatewayTest {
   })
   void groupsSayWhatSomeoneMayDo(String group, int reading, int docks, int payments)
       throws Exception {
-    String bearer = "Bearer " + token("sound", "", group);
+    String bearer = "Bearer " + provider.token("sound", "", group);
     String file = "{\"name\": \"f\", \"text\": \"%d\"}".formatted(group.hashCode());
 
     assertThat(get("api/v1/sets", "Authorization", bearer).statusCode()).isEqualTo(reading);
@@ -190,48 +197,14 @@ class TeamGatewayTest {
         "client-id = | needs the setting 'client-id'"
       })
   void aBadSettingIsNamed(String line, String cause) {
-    assertThatThrownBy(() -> settings(line)).hasMessageContaining(cause);
-  }
-
-  private static OidcSettings settings(String more) throws IOException {
-    Files.writeString(dir.resolve("secret"), SECRET + "\n");
-    String text = "\uFEFFissuer = %s\nclient-id = causeline\nclient-secret-file = secret\n%s";
-    return OidcSettings.read(
-        Files.writeString(dir.resolve("oidc.conf"), text.formatted(issuer(), more)));
+    assertThatThrownBy(() -> provider.settings(line)).hasMessageContaining(cause);
   }
 
   private static HttpResponse<String> signIn(String fault, String screen) throws Exception {
     HttpResponse<String> begun = get("auth/login?to=" + screen);
-    idToken = token(fault, fault.equals("nonce") ? "another" : parameter(begun, "nonce"), "docks");
+    provider.idToken = provider.token(fault, fault.equals("nonce") ? "another" : parameter(begun, "nonce"), "docks");
     return get(
         "auth/callback?code=c&state=" + parameter(begun, "state"), "Cookie", cookie(begun, ""));
-  }
-
-  private static String token(String fault, String nonce, String group) throws JOSEException {
-    Instant end = Instant.now().plusSeconds(fault.equals("expired") ? -120 : 120);
-    JWTClaimsSet claims =
-        new JWTClaimsSet.Builder()
-            .issuer(fault.equals("issuer") ? issuer() + "/other" : issuer())
-            .audience(fault.equals("audience") ? "wiki" : "causeline")
-            .subject("1")
-            .issueTime(Date.from(Instant.now().minusSeconds(300)))
-            .expirationTime(fault.equals("endless") ? null : Date.from(end))
-            .claim("nonce", nonce)
-            .claim("preferred_username", "ana")
-            .claim("groups", List.of(group))
-            .build();
-    if (fault.equals("unsigned")) {
-      return new PlainJWT(claims).serialize();
-    }
-    boolean symmetric = fault.equals("symmetric");
-    JWSSigner signer =
-        symmetric
-            ? new MACSigner(SECRET)
-            : new RSASSASigner(fault.equals("forged") ? new RSAKeyGenerator(2048).generate() : key);
-    JWSAlgorithm algorithm = symmetric ? JWSAlgorithm.HS256 : JWSAlgorithm.RS256;
-    var token = new SignedJWT(new JWSHeader.Builder(algorithm).keyID("k").build(), claims);
-    token.sign(signer);
-    return token.serialize();
   }
 
   private static String parameter(HttpResponse<String> redirect, String name) {
@@ -264,18 +237,4 @@ class TeamGatewayTest {
     return headers.length == 0 ? request : request.headers(headers);
   }
 
-  private static String issuer() {
-    return "http://127.0.0.1:" + provider.getAddress().getPort();
-  }
-
-  private static void serve(String path, Supplier<String> json) {
-    provider.createContext(
-        path,
-        http -> {
-          http.getResponseHeaders().add("Content-Type", "application/json");
-          http.sendResponseHeaders(200, 0);
-          http.getResponseBody().write(json.get().getBytes(UTF_8));
-          http.close();
-        });
-  }
 }

@@ -167,7 +167,7 @@ class ClusterIT {
     zoe.sets().apply("yard", "f", "rule yard { never any sends Weighed(tare: t) }", false);
     assertThatThrownBy(zoe::clearRules).hasMessageContaining("may change only the set yard");
     assertThatThrownBy(() -> zoe.speakingFor("root", List.of("default")).clearRules())
-        .hasMessageContaining("cannot change");
+        .hasMessageContaining("only an admin's credential");
     zoe.sets().clear("yard", false);
     causeline("revoke", role("authority/issued/Zoe O'Neil"), "--note=left").succeeded();
 

@@ -18,6 +18,11 @@ public record AgentNotes(List<String> refusedMethods, List<String> foundNames, L
   /** How the id of one of the {@link #gaps} begins. */
   public static final String GAP = "unknown-class-";
 
+  /** Whether this is what the feed keeps of such a gap once it is withdrawn. */
+  public static boolean isWithdrawn(Gap gap) {
+    return gap.id().startsWith(GAP) && gap.from().equals(gap.to());
+  }
+
   private static final int METHODS_MAX = 200;
   private static final int NAMES_MAX = 4_000;
 

@@ -9,4 +9,8 @@ package io.causeline.ledger;
  * @param seen the latest change before this attempt. A later one of anything refuses it, once that
  *     may have been acknowledged
  */
-public record Basis(long id, long began, long seen) {}
+public record Basis(long id, long began, long seen) {
+  /** The refusal of an attempt whose {@code seen} is too old. */
+  public static final String OUTDATED =
+      "another change was made while this one was under way, so this one was not; ask again";
+}

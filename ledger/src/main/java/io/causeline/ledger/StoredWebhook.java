@@ -17,6 +17,9 @@ public record StoredWebhook(String id, String url, @Nullable String set) {
   /** After a cursor, it names one that stayed behind such items, before format 12. */
   public static final String ASIDE = "-aside";
 
+  /** A URL that ends so gets reports with their values. */
+  public static final String WITH_VALUES = "#values";
+
   public static final String CURSORS = "added-webhook-";
 
   /** The id is random: every reader sees it, and could test guesses of the URL against a digest. */
@@ -29,6 +32,11 @@ public record StoredWebhook(String id, String url, @Nullable String set) {
   public boolean hasSetAndUrlOf(StoredWebhook other) {
     return Objects.equals(set, other.set)
         && url.split("#", 2)[0].equals(other.url.split("#", 2)[0]);
+  }
+
+  /** What a change of it is a change of. Each attempt to add it draws another id. */
+  public String subject() {
+    return "webhook of " + Objects.toString(set, "every set") + " at " + url.split("#", 2)[0];
   }
 
   /** How the names of its cursors begin. The ledger drops them with it. */

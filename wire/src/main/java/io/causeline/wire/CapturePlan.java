@@ -116,10 +116,6 @@ public record CapturePlan(
     return needed;
   }
 
-  public boolean reads(String path) {
-    return shown.contains(path) || captures.stream().anyMatch(it -> it.fields().contains(path));
-  }
-
   public Set<String> allNamesNeeded() {
     Set<String> all = new TreeSet<>();
     namesNeeded().values().forEach(all::addAll);

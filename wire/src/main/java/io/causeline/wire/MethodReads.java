@@ -39,8 +39,9 @@ public final class MethodReads {
     this.className = className.replace('.', '/');
     this.files = files;
     try {
-      mayReadAll = goesThroughAll(method);
-      mayReadAll |= !visit(this.className, method, "()");
+      if (!visit(this.className, method, "()") || goesThroughAll(method)) {
+        mayReadAll = true;
+      }
     } catch (IOException | RuntimeException fileIsUnreadable) {
       mayReadAll = true;
     }

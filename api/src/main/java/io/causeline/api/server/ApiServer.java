@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import java.util.function.Predicate;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Backend;
 import io.causeline.api.Guard;
@@ -72,13 +73,18 @@ public final class ApiServer implements AutoCloseable {
 
   /** The paths that take a POST, for the test that each is in the record of changes. */
   public List<String> postedPaths() {
+    return paths(it -> it.isHttpMethod() && !List.of(HandlerType.GET, HandlerType.HEAD).contains(it));
+  }
+
+  /** The paths that take a GET, for the test that none answers a revoked certificate. */
+  public List<String> readPaths() {
+    return paths(HandlerType.GET::equals);
+  }
+
+  private List<String> paths(Predicate<HandlerType> method) {
     return server.unsafe.internalRouter.allHttpHandlers().stream()
         .map(it -> it.endpoint)
-        .filter(
-            it ->
-                it.method.isHttpMethod()
-                    && !it.method.equals(HandlerType.GET)
-                    && !it.method.equals(HandlerType.HEAD))
+        .filter(it -> method.test(it.method))
         .map(it -> it.path)
         .toList();
   }

@@ -1,5 +1,7 @@
 package io.causeline.api.server;
 
+import java.util.concurrent.TimeUnit;
+import io.causeline.ledger.View;
 import io.causeline.api.Caller;
 import io.causeline.api.Guard;
 import io.causeline.api.Query;
@@ -45,17 +47,24 @@ final class AuditRoutes {
   /** A connection can outlast its certificate, and so can one answer. */
   private void refuseIfRevoked(Context http) {
     Caller caller = Caller.of(http);
-    Runnable check =
-        () -> {
-          if (caller.expires().isBefore(Instant.now())) {
-            throw Refusal.forbidden("this certificate has expired");
-          } else if (caller.serial() != null
-              && ledger.unconfirmed().storage().revoked().contains(caller.serial())) {
-            throw Refusal.forbidden("this certificate has been revoked");
-          }
-        };
+    Runnable check = () -> requireValid(caller, ledger.unconfirmed().storage());
     check.run();
     Guard.checkWhileItLasts(http, check);
+  }
+
+  private static void requireValid(Caller caller, View.Storage stored) {
+    // A generation is the wall clock's time at the recovery, and certificates have whole seconds.
+    long restored = TimeUnit.MILLISECONDS.toSeconds(stored.lineage().generation());
+    if (caller.expires().isBefore(Instant.now())) {
+      throw Refusal.forbidden("this certificate has expired");
+    } else if (caller.serial() != null && stored.revoked().contains(caller.serial())) {
+      throw Refusal.forbidden("this certificate has been revoked");
+    } else if (caller.personSince() != null && caller.personSince().getEpochSecond() < restored) {
+      throw Refusal.forbidden(
+          ("this certificate is from before the cluster was restored, at %s, which may have lost"
+                  + " its revocation; get a new one")
+              .formatted(Instant.ofEpochSecond(restored)));
+    }
   }
 
   private static CompletableFuture<?> revoke(Context http, Requests.Revoke request, Changes to) {

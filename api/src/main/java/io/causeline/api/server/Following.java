@@ -125,7 +125,6 @@ final class Following {
       for (boolean changed = true;
           open.lineage().equals(lineage);
           changed = open.await(HEARTBEAT)) {
-        Guard.requireStillTrusted(http);
         sendOverdue();
         send(changed ? events(open) : input(EventStream.text(List.of())));
       }
@@ -200,6 +199,7 @@ final class Following {
 
   private void send(InputStream text) {
     try (text) {
+      Guard.requireStillTrusted(http);
       OutputStream out = http.contentType("text/event-stream").res().getOutputStream();
       text.transferTo(out);
       out.flush();

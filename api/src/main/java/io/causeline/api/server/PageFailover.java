@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.ledger.ClusterIds;
 import io.causeline.api.Refusal;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
@@ -40,14 +41,14 @@ final class PageFailover {
   /** The cluster is named, since behind a tunnel these addresses may be another cluster's. */
   List<String> probes() {
     return origins().stream()
-        .map(origin -> origin + PROBE + "?cluster=" + ledger.view().clusterId())
+        .map(origin -> origin + PROBE + "?cluster=" + ClusterIds.shownCluster(ledger.view()))
         .toList();
   }
 
   void answerProbe(Context http) {
     View view = ledger.view();
     if (!view.health().ready()
-        || !String.valueOf(view.clusterId()).equals(http.queryParam("cluster"))) {
+        || !ClusterIds.shownCluster(view).equals(http.queryParam("cluster"))) {
       throw Refusal.unavailable("this is no current monitor of that cluster");
     }
     http.header("Cross-Origin-Resource-Policy", "cross-origin").header("Cache-Control", "no-store");

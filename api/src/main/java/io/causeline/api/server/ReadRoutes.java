@@ -97,9 +97,7 @@ final class ReadRoutes {
     routes.get("/api/v1/phases", turns.inTurn(this::phases));
     routes.get("/api/v1/retention", this::retention);
     routes.get("/api/v1/coverage", this::coverage);
-    // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
     routes.head("/api/v1/ready", http -> awaitCurrent());
-    routes.head("/api/v1/*", http -> http.status(405).header("Allow", "GET"));
   }
 
   private StoredFindings archive() {

@@ -222,7 +222,8 @@ final class SetRoutes {
 
   /** One that was added before has kept its first id. */
   private StoredWebhook asStored(StoredWebhook added) {
-    return current().webhooks().stream().filter(added::hasSetAndUrlOf).findAny().orElse(added);
+    return current().webhooks().stream().filter(added::hasSetAndUrlOf).findAny()
+        .orElseThrow(() -> new Refusal(409, "the webhook was added, and has since been removed"));
   }
 
   private static WebhookInfo shown(StoredWebhook stored) {

@@ -1,5 +1,7 @@
 package io.causeline.api.server;
 
+import io.causeline.api.Connection;
+import io.causeline.api.Requests;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Caller;
@@ -52,6 +54,7 @@ public final class TeamGateway implements AutoCloseable {
               // This moves on to another monitor by itself.
               routes.get("/api/v1/pages", http -> http.json(List.of()));
               routes.get("/api/v1/*", this::read);
+              routes.head(Connection.READY, this::read);
               routes.post(StudiesClient.TRY, this::read);
               routes.post("/api/v1/*", this::change);
             });
@@ -74,6 +77,7 @@ public final class TeamGateway implements AutoCloseable {
 
   private void read(Context http) throws IOException {
     http.header(PERSON, Query.encode(Json.MAPPER.writeValueAsString(signIn.senderOf(http))));
+    Guard.checkWhileItLasts(http, () -> signIn.senderOf(http));
     WebGateway.passQuestion(http, cluster);
   }
 
@@ -82,7 +86,12 @@ public final class TeamGateway implements AutoCloseable {
     ApiClient theirs =
         cluster.speakingFor(person.name(), person.sets()).noting(Caller.noteOf(http));
     JsonNode body = WriteRoutes.body(http, JsonNode.class);
-    http.contentType("application/json").result(theirs.write(WebGateway.pathOf(http), body));
+    String path = WebGateway.pathOf(http);
+    http.contentType("application/json")
+        .result(
+            http.header(Requests.BASIS) == null
+                ? theirs.write(path, body)
+                : theirs.passOn(path, body, WriteRoutes.basisOf(http)));
   }
 
   public int port() {

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.Connection;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Guard;
 import io.causeline.api.Refusal;
@@ -35,6 +36,7 @@ public final class WebGateway implements AutoCloseable {
             new Guard(listen.getHostString(), null, List::of),
             routes -> {
               routes.get("/api/v1/*", http -> relay(http, cluster));
+              routes.head(Connection.READY, http -> relay(http, cluster));
               routes.post(StudiesClient.TRY, http -> relay(http, cluster));
             });
   }

@@ -1,5 +1,7 @@
 package io.causeline.api.server;
 
+import java.util.List;
+import io.causeline.api.Guard;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
 import io.causeline.ledger.Author;
@@ -64,7 +66,12 @@ public final class WebServer {
                     (jetty, http) -> connector(jetty, http, listen, credentials));
                 setup.routes.before(guard);
                 answerFailures(setup.routes);
+                setup.routes.after(Guard::requireTrustedWithAnswer);
                 paths.accept(setup.routes);
+                // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
+                for (String path : List.of("/api/*", "/auth/*", "/metrics", PageFailover.PROBE)) {
+                  setup.routes.head(path, http -> http.status(405).header("Allow", "GET"));
+                }
               })
           .start();
     } catch (JavalinBindException e) {

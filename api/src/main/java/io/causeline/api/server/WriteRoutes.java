@@ -182,11 +182,7 @@ final class WriteRoutes {
     routes.post(
         "/api/v1/" + path,
         http -> {
-          long[] named = numbers(http, "basis", Set.of(1, 3));
-          Basis basis =
-              named.length == 1
-                  ? new Basis(ThreadLocalRandom.current().nextLong(), named[0], named[0])
-                  : new Basis(named[0], named[1], named[2]);
+          Basis basis = basisOf(http);
           try {
             answer(
                 http,
@@ -196,6 +192,13 @@ final class WriteRoutes {
             throw new Refusal(409, String.valueOf(e.getMessage()));
           }
         });
+  }
+
+  static Basis basisOf(Context http) {
+    long[] named = numbers(http, "basis", Set.of(1, 3));
+    return named.length == 1
+        ? new Basis(ThreadLocalRandom.current().nextLong(), named[0], named[0])
+        : new Basis(named[0], named[1], named[2]);
   }
 
   /** Without the header, a request that was delayed on its way could not be told from a new one. */

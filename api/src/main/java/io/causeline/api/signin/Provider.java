@@ -1,5 +1,7 @@
 package io.causeline.api.signin;
 
+import java.time.Instant;
+import java.util.Date;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -136,7 +138,13 @@ final class Provider {
   /** The holder of a token that the provider has issued for this client, as to a job. */
   Person bearerOf(String token) {
     try {
-      return person(bearerTokens.process(token, null));
+      JWTClaimsSet claims = bearerTokens.process(token, null);
+      // The library lets a null pass for an expiry, and allows a minute more.
+      Date expiry = claims.getExpirationTime();
+      if (expiry == null || expiry.toInstant().isBefore(Instant.now())) {
+        throw refused(expiry == null ? "it has no expiry" : "it has expired");
+      }
+      return person(claims);
     } catch (KeySourceException e) {
       throw unreachable(e);
     } catch (BadJOSEException | JOSEException | java.text.ParseException e) {

@@ -23,7 +23,7 @@ import org.eclipse.jetty.http.HttpDateTime;
 /** The far end of a webhook. Its URL is often its secret, so it is never logged. */
 public final class Receiver {
   /** Ends the URL of a receiver that may have the application's values. It is never sent. */
-  private static final String WITH_VALUES = "#values";
+  private static final String WITH_VALUES = StoredWebhook.WITH_VALUES;
 
   /** The JDK's client tells of a 204 that announces a body only by this failure. */
   private static final String NO_CONTENT_WITH_A_BODY =

@@ -52,7 +52,6 @@ public final class Authority {
   private static final String MONITOR_NAME = "causeline-monitor";
 
   private static final Duration LIFETIME = Duration.ofDays(3650);
-  private static final Duration CLOCK_SLACK = Duration.ofDays(1);
 
   private final Path home;
   private final X509CertificateHolder certificate;
@@ -80,7 +79,7 @@ public final class Authority {
       }
       Authority authority = new Authority(home);
       for (Access role : missing) {
-        X500Name name = new X500Name("OU=" + role.unit() + ",CN=causeline-" + role.unit());
+        X500Name name = new X500Name("OU=" + role.unit() + ",CN=" + role.toolsName());
         authority.issue(role, name, LIFETIME, root.resolve(role.unit()), monitorHosts);
       }
     } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -121,7 +120,7 @@ public final class Authority {
   private static void found(Path home)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     KeyPair keys = newKeys(home);
-    X500Name name = new X500Name("CN=Causeline authority " + UUID.randomUUID());
+    X500Name name = new X500Name(Credentials.OWN_AUTHORITY + UUID.randomUUID());
     X509v3CertificateBuilder draft =
         draft(name, name, LIFETIME, keys)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -204,7 +203,7 @@ public final class Authority {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()),
-            Date.from(now.minus(CLOCK_SLACK)),
+            Date.from(now.minus(Credentials.CLOCK_SLACK)),
             Date.from(now.plus(lifetime)),
             subject,
             keys.getPublic())

@@ -14,6 +14,6 @@ public final class ChangeOptions extends ClusterOptions {
 
   @Override
   public ApiClient client() throws IOException {
-    return super.client().noting(note);
+    return super.client().noting(note).forOneCommand();
   }
 }

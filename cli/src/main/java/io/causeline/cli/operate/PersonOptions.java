@@ -43,6 +43,8 @@ final class PersonOptions {
     if (!name.matches("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} @._'+-]{0,63}")) {
       throw Refusal.badInput(
           "--person takes up to 64 letters, digits, spaces and @._'+-, the first a letter or digit");
+    } else if (List.of(Access.READER.toolsName(), Access.ADMIN.toolsName()).contains(name)) {
+      throw Refusal.badInput(name + " is the name of the tools' certificate");
     } else if (admin && !sets.isEmpty()) {
       throw Refusal.badInput("give either --admin or --set");
     } else if (days < 1 || days > DAYS_MOST) {

@@ -1,5 +1,6 @@
 package io.causeline.cli.operate;
 
+import java.io.UncheckedIOException;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "revoke",
-    description = "Make the monitors refuse a person's or a tool's certificates.")
+    description = "Make the monitors refuse a person's, a tool's or an agent's certificates.")
 public final class RevokeCommand implements Callable<Integer> {
   @Mixin ChangeOptions cluster;
 
@@ -52,9 +53,20 @@ public final class RevokeCommand implements Callable<Integer> {
       return List.of(path);
     }
     try (Stream<Path> all = Files.list(path)) {
-      return all.filter(it -> it.getFileName().toString().matches("cert.*\\.pem"))
-          .sorted()
-          .toList();
+      return all.filter(RevokeCommand::holdsCertificate).sorted().toList();
+    }
+  }
+
+  /** A folder of credentials also has a key, and the authority's own certificate. */
+  private static boolean holdsCertificate(Path file) {
+    try {
+      return Files.isRegularFile(file)
+          && Files.size(file) > 0
+          && ((X509Certificate) Credentials.certificates(file)[0]).getBasicConstraints() < 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (GeneralSecurityException noCertificate) {
+      return false;
     }
   }
 
@@ -65,12 +77,9 @@ public final class RevokeCommand implements Callable<Integer> {
     } catch (GeneralSecurityException e) {
       throw Refusal.badInput(file + " is no certificate");
     }
-    Access role = Credentials.accessOf(certificate);
-    if (role == Access.AGENT || role == Access.MONITOR) {
+    if (Credentials.accessOf(certificate) == Access.MONITOR) {
       throw Refusal.badInput(
-          "only a new authority shuts out an agent's or a monitor's certificate, as "
-              + file
-              + " is");
+          "only a new authority shuts out a monitor's certificate, as " + file + " is");
     }
     return new Revocation(
         Credentials.serialOf(certificate),

@@ -72,7 +72,6 @@ final class StoryCaveats {
     }
     return Stream.concat(
             captured.hashedFields().stream()
-                .filter(captured::reads)
                 .filter(it -> actor == null && (field == null || field.equals(it))),
             captured.hashedKinds().stream()
                 .filter(kind -> actor == null ? field == null : actor.startsWith(kind + "/"))

@@ -38,6 +38,10 @@ public final class Layout {
   public static final String REPORT_CHANGES = "change/report/";
 
   public static final String GAP_CHANGES = "change/gap/";
+
+  /** By the sequence number of its end, each gap that was withdrawn. */
+  public static final String WITHDRAWN_GAPS = "change/withdrawn/";
+
   public static final String SUSPECT_CHANGES = "change/suspect/";
   public static final String CONFIRMATIONS = "change/confirmed/";
   public static final String GROUPS = "group/";

@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.group.Consent;
 import io.causeline.ledger.group.Membership;
@@ -133,7 +134,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
         new Proposal(
             source.clusterId() != 0
                 ? source.clusterId()
-                : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+                : ClusterIds.draw(),
             Math.max(Math.max(promised, best.position().generation()) + 1, wallMillis),
             source.self(),
             Stream.concat(founding.stream().map(ReplicaStatus::self), vacancies).toList(),

@@ -14,6 +14,15 @@ public final class OldEntries {
 
   private OldEntries() {}
 
+  public static boolean keepsEndsOfWithdrawnGaps(int entryFormat) {
+    return entryFormat >= 14;
+  }
+
+  /** Whether a removed webhook, or a replaced monitor, counts as changed for late requests. */
+  public static boolean hasSecondSubjects(int entryFormat) {
+    return entryFormat >= 14;
+  }
+
   public static boolean flagsOutages(Command.Entry entry) {
     return entry.format() >= 3;
   }

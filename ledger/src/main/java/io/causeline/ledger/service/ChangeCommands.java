@@ -35,7 +35,7 @@ abstract class ChangeCommands implements Changes {
 
   @Override
   public CompletableFuture<Void> addWebhook(StoredWebhook webhook) {
-    return make("webhook " + webhook.id(), new Command.AddWebhook(webhook));
+    return make(webhook.subject(), new Command.AddWebhook(webhook));
   }
 
   @Override

@@ -489,8 +489,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       throw new OvertakenException();
     }
     if (outcome == RecentChanges.OUTDATED) {
-      throw new UnavailableException(
-          "another change was made while this one was under way, so this one was not; ask again");
+      throw new UnavailableException(Basis.OUTDATED);
     }
     Store.Summary stored = Objects.requireNonNull(latest.get());
     return new CompletableFuture<Done>()

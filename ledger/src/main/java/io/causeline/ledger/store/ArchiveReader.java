@@ -87,12 +87,21 @@ final class ArchiveReader implements StoredFindings {
 
   @Override
   public List<Change<Gap>> gapsAfter(long sequence, int limit) {
-    return load(after(Layout.GAP_CHANGES, sequence, limit, this::gap));
+    return load(gapChanges(sequence, limit, this::gap, gap -> gap));
   }
 
   @Override
   public List<Change<BriefGap>> briefGapsAfter(long sequence, int limit) {
-    return load(after(Layout.GAP_CHANGES, sequence, limit, this::briefGap));
+    return load(gapChanges(sequence, limit, this::briefGap, gap -> new BriefGap(gap, 0)));
+  }
+
+  private <T> List<Change<Supplier<T>>> gapChanges(
+      long sequence, int limit, Function<String, Optional<T>> byId, Function<Gap, T> ofWithdrawn) {
+    List<Change<Supplier<T>>> all = new ArrayList<>(after(Layout.GAP_CHANGES, sequence, limit, byId));
+    for (Change<Gap> end : WithdrawnGaps.after(sequence, limit, reading)) {
+      all.add(new Change<>(end.sequence(), () -> ofWithdrawn.apply(end.value())));
+    }
+    return all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList();
   }
 
   private Optional<BriefGap> briefGap(String id) {
@@ -107,7 +116,7 @@ final class ArchiveReader implements StoredFindings {
       all.addAll(after(Layout.REPORT_CHANGES, sequence, limit, this::reportAsJson));
     }
     if (kinds.contains(Written.Kind.GAP)) {
-      all.addAll(after(Layout.GAP_CHANGES, sequence, limit, this::gapAsJson));
+      all.addAll(gapChanges(sequence, limit, id -> gap(id).map(ArchiveReader::asJson), ArchiveReader::asJson));
     }
     if (kinds.contains(Written.Kind.SUSPECT)) {
       all.addAll(after(Layout.SUSPECT_CHANGES, sequence, limit, this::suspectAsJson));
@@ -131,8 +140,8 @@ final class ArchiveReader implements StoredFindings {
     return Optional.of(SuspectFeed.readConfirmation(reading, id));
   }
 
-  private Optional<Written> gapAsJson(String id) {
-    return gap(id).map(gap -> new Written(Written.Kind.GAP, Codec.text(gap)));
+  private static Written asJson(Gap gap) {
+    return new Written(Written.Kind.GAP, Codec.text(gap));
   }
 
   @Override

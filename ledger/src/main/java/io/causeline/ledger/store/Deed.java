@@ -45,10 +45,11 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
       String time = wish.seconds() == 0 ? "" : ", for " + time(wish.seconds());
       return new Deed("groups " + verb, setOf(rule, rules), wish.group() + " of " + rule + time);
     } else if (command instanceof Command.AddWebhook add) {
-      List<StoredWebhook> all = state.webhooks.all();
-      return ofWebhook(
-          "add",
-          all.stream().filter(add.webhook()::hasSetAndUrlOf).findAny().orElse(add.webhook()));
+      // One that is added again keeps its id, but may gain or lose its values.
+      StoredWebhook wanted = add.webhook();
+      String id =
+          state.webhooks.all().stream().filter(wanted::hasSetAndUrlOf).findAny().orElse(wanted).id();
+      return ofWebhook("add", new StoredWebhook(id, wanted.url(), wanted.set()));
     } else if (command instanceof Command.RemoveWebhook remove) {
       return state.webhooks.all().stream()
           .filter(it -> it.id().equals(remove.id()))
@@ -122,7 +123,8 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
   /** The rest of its URL is a secret. */
   private static Deed ofWebhook(String verb, StoredWebhook webhook) {
     String host = URI.create(webhook.url()).getHost();
-    return new Deed("webhooks " + verb, webhook.set(), webhook.id() + " on " + host);
+    String values = webhook.url().endsWith(StoredWebhook.WITH_VALUES) ? ", with values" : "";
+    return new Deed("webhooks " + verb, webhook.set(), webhook.id() + " on " + host + values);
   }
 
   private static String switched(boolean on) {

@@ -156,6 +156,9 @@ public final class GapWriter {
                     head.isUnread(old.sequence(), it)
                         && byCursor.apply(it).wantsGap(old.gap(), rules))) {
       remove(id, old);
+      if (OldEntries.keepsEndsOfWithdrawnGaps(head.entryFormat)) {
+        WithdrawnGaps.keep(old, writing);
+      }
     }
   }
 

@@ -1,5 +1,10 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.migration.OldEntries;
+import io.causeline.ledger.StoredWebhook;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.disk.Database;
@@ -31,8 +36,17 @@ public record RecentChanges(long after, List<Made> made) {
 
   public static final long OUTDATED = -2;
 
-  /** {@code subject} is a digest, since names can be long. */
-  record Made(long id, String subject, long time, long value) {}
+  /** Its subjects are digests, since names can be long. Most changes have no {@code second}. */
+  record Made(
+      long id,
+      String subject,
+      long time,
+      long value,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String second) {
+    boolean changed(@Nullable String thing) {
+      return thing != null && (thing.equals(subject) || thing.equals(second));
+    }
+  }
 
   /**
    * Refuses every request that began in another cluster, or in a history that was given up. The
@@ -45,13 +59,15 @@ public record RecentChanges(long after, List<Made> made) {
 
   /** Runs the change, unless it is a repeat or comes too late. */
   static long carryOut(
-      Command.Change change, LongSupplier effect, Head head, Database.Writing writing) {
+      Command.Change change, LongSupplier effect, State state, Database.Writing writing) {
+    Head head = state.head;
     RecentChanges recent =
         Objects.requireNonNullElse(
             writing.get(Layout.RECENT_CHANGES, RecentChanges.class),
             new RecentChanges(head.lastChange, List.of()));
     Basis basis = change.basis();
-    String subject = Codec.digest(Codec.write(change.subject()));
+    String subject = digest(change.subject());
+    String second = secondSubject(change.command(), state).map(RecentChanges::digest).orElse(null);
     for (Made earlier : recent.made) {
       if (earlier.id == basis.id() && earlier.subject.equals(subject)) {
         return earlier.value;
@@ -60,17 +76,36 @@ public record RecentChanges(long after, List<Made> made) {
     if (basis.began() < recent.after
         || basis.began() > basis.seen()
         || basis.seen() > head.lastChange
-        || recent.since(basis.began()).stream().anyMatch(one -> one.subject.equals(subject))) {
+        || recent.since(basis.began()).stream().anyMatch(one -> one.changed(subject) || one.changed(second))) {
       return OVERTAKEN;
     }
     if (recent.since(basis.seen()).stream()
         .anyMatch(one -> head.time - one.time >= UNACKNOWLEDGED_MILLIS * 1_000)) {
       return OUTDATED;
     }
-    Made next = new Made(basis.id(), subject, head.time, effect.getAsLong());
+    Made next = new Made(basis.id(), subject, head.time, effect.getAsLong(), second);
     head.lastChange++;
     writing.put(Layout.RECENT_CHANGES, recent.with(next));
     return next.value;
+  }
+
+  /** What a command changes beside the thing that its request names. */
+  private static Optional<String> secondSubject(Command command, State state) {
+    if (!OldEntries.hasSecondSubjects(state.head.entryFormat)) {
+      return Optional.empty();
+    } else if (command instanceof Command.RemoveWebhook remove) {
+      return state.webhooks.all().stream()
+          .filter(it -> it.id().equals(remove.id()))
+          .map(StoredWebhook::subject)
+          .findAny();
+    }
+    return command instanceof Command.Admit admit
+        ? Optional.ofNullable(admit.replaces()).map(name -> "monitor " + name)
+        : Optional.empty();
+  }
+
+  private static String digest(String subject) {
+    return Codec.digest(Codec.write(subject));
   }
 
   private List<Made> since(long number) {

@@ -157,7 +157,7 @@ public final class State {
   private long execute(Command command, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
     if (command instanceof Command.Change change) {
-      return RecentChanges.carryOut(change, () -> carryOut(change, writing), head, writing);
+      return RecentChanges.carryOut(change, () -> carryOut(change, writing), this, writing);
     } else if (command instanceof Command.SetHolding news) {
       new GivenUpWriter(this, writing).noteHolding(news);
     } else if (command instanceof Command.HandIn given) {

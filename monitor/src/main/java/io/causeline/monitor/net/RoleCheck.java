@@ -1,5 +1,7 @@
 package io.causeline.monitor.net;
 
+import java.security.cert.X509Certificate;
+import java.util.function.Predicate;
 import io.causeline.ledger.security.Recheck;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
@@ -18,9 +20,12 @@ final class RoleCheck extends ChannelInboundHandlerAdapter {
   private final SSLEngine engine;
   private final Access role;
   private final RenewedCredentials own;
+  private final Predicate<String> isRevoked;
   private @Nullable Recheck passed;
+  private String serial = "";
 
-  RoleCheck(SSLEngine engine, Access role, RenewedCredentials own) {
+  RoleCheck(SSLEngine engine, Access role, RenewedCredentials own, Predicate<String> isRevoked) {
+    this.isRevoked = isRevoked;
     this.own = own;
     this.engine = engine;
     this.role = role;
@@ -45,6 +50,8 @@ final class RoleCheck extends ChannelInboundHandlerAdapter {
       throw new SSLPeerUnverifiedException(
           "this port is for the role " + role.unit() + ", not " + shown.unit());
     }
+    serial = Credentials.serialOf((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+    requireNotRevoked();
     passed = trusted;
     context.fireChannelActive();
   }
@@ -58,9 +65,16 @@ final class RoleCheck extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private static boolean isStillTrusted(Recheck other, ChannelHandlerContext context) {
+  private void requireNotRevoked() throws SSLPeerUnverifiedException {
+    if (isRevoked.test(serial)) {
+      throw new SSLPeerUnverifiedException("the certificate " + serial + " has been revoked");
+    }
+  }
+
+  private boolean isStillTrusted(Recheck other, ChannelHandlerContext context) {
     try {
       other.require();
+      requireNotRevoked();
       return true;
     } catch (SSLPeerUnverifiedException e) {
       context.fireExceptionCaught(e);

@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import java.util.function.Predicate;
 import io.causeline.ledger.security.Loopback;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.peer.Counters;
@@ -66,6 +67,7 @@ public final class Sockets implements Executor, AutoCloseable {
   private final Executor handshakes;
   private final ClientLookUps clients;
   private final Counters counters;
+  private volatile Predicate<String> revokedAgents = serial -> false;
 
   /**
    * {@code handshakes} does TLS's key work, so that a crowd of new connections holds up no batch.
@@ -100,6 +102,11 @@ public final class Sockets implements Executor, AutoCloseable {
             NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
     threads.forEach(thread -> thread.terminationFuture().addListener(this::haltIfFatal));
     return threads;
+  }
+
+  /** The test is given the serial number of an agent's certificate, at each read. */
+  public void refuseAgents(Predicate<String> isRevoked) {
+    revokedAgents = isRevoked;
   }
 
   /** Runs a task on the exchange thread, unless the monitor is stopping. */
@@ -302,7 +309,9 @@ public final class Sockets implements Executor, AutoCloseable {
         role == Access.AGENT && channel.remoteAddress() instanceof InetSocketAddress from
             ? credentials.handlerForAgent(from.getAddress(), channel.alloc(), handshakes)
             : credentials.handler(asClient, channel.alloc(), handshakes);
-    channel.pipeline().addLast(tls, credentials.check(tls, role));
+    // Monitors must be able to talk before they have a ledger.
+    Predicate<String> isRevoked = serial -> role == Access.AGENT && revokedAgents.test(serial);
+    channel.pipeline().addLast(tls, credentials.check(tls, role, isRevoked));
     if (!asClient) {
       strangers.admit(channel, tls);
     }

@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import java.util.function.Predicate;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.netty.buffer.ByteBufAllocator;
@@ -87,8 +88,8 @@ final class Tls {
     return handler;
   }
 
-  RoleCheck check(SslHandler handler, Access role) {
-    return new RoleCheck(handler.engine(), role, own);
+  RoleCheck check(SslHandler handler, Access role, Predicate<String> isRevoked) {
+    return new RoleCheck(handler.engine(), role, own, isRevoked);
   }
 
   private static SslContext finish(SslContextBuilder builder, RenewedCredentials own)

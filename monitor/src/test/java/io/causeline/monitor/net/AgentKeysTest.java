@@ -42,6 +42,20 @@ class AgentKeysTest {
     }
   }
 
+  @Test
+  void oneWhoseCertificateIsRevokedIsNotLetIn() throws Exception {
+    TestCredentials.issue(folder);
+    String serial = Credentials.serialOf(Credentials.load(folder.resolve("agent")).chain()[0]);
+    var own = new RenewedCredentials(folder.resolve("monitor"));
+    try (var sockets = new Sockets(own, 1, Runnable::run, new Counters())) {
+      sockets.refuseAgents("1f"::equals);
+      assertThat(isLetIn("agent", sockets)).isTrue();
+
+      sockets.refuseAgents(serial::equals);
+      assertThat(isLetIn("agent", sockets)).isFalse();
+    }
+  }
+
   private boolean isLetIn(@Nullable String credentials, Sockets sockets) throws Exception {
     var monitor =
         new EmbeddedChannel() {

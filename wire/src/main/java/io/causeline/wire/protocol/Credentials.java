@@ -1,5 +1,7 @@
 package io.causeline.wire.protocol;
 
+import java.time.Instant;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +50,12 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
   /** An unencrypted PKCS #8 key. */
   public static final String KEY_FILE = "key.pem";
 
+  /** How the subject of an authority begins that {@code causeline credentials} has made. */
+  public static final String OWN_AUTHORITY = "CN=Causeline authority ";
+
+  /** That authority's certificates are valid from so long before their issue. */
+  public static final Duration CLOCK_SLACK = Duration.ofDays(1);
+
   /** The secret for keyed hashes. Only agents' folders have it. */
   public static final String HASH_KEY_FILE = "hash.key";
 
@@ -68,6 +76,11 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     WITNESS;
 
     /** The role as a certificate's {@code OU} spells it. */
+    /** The name in this role's certificate, unless that is a person's. */
+    public String toolsName() {
+      return "causeline-" + unit();
+    }
+
     public String unit() {
       return name().toLowerCase(Locale.ROOT);
     }
@@ -157,6 +170,12 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
         .map(unit -> unit.substring(ADMIN_OF.length()))
         .sorted()
         .toList();
+  }
+
+  /** Another authority's certificate is taken to be valid from its issue. */
+  public static Instant timeOfIssue(X509Certificate certificate) {
+    boolean isOwn = certificate.getIssuerX500Principal().getName().startsWith(OWN_AUTHORITY);
+    return certificate.getNotBefore().toInstant().plus(isOwn ? CLOCK_SLACK : Duration.ZERO);
   }
 
   public static String serialOf(X509Certificate certificate) {

@@ -1,0 +1,32 @@
+package io.causeline.ledger;
+
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+
+/**
+ * A cluster's id is also the secret that guards the codes of keys and ids, so readers see only a
+ * digest. Up to release 0.8.0 ids were positive and were shown, and readers still hold those.
+ */
+public final class ClusterIds {
+  private ClusterIds() {}
+
+  public static long draw() {
+    return new SecureRandom().nextLong() | Long.MIN_VALUE;
+  }
+
+  /** How readers know the {@linkplain View#lineageId lineage}. */
+  public static String shownLineage(View view) {
+    return shown(view.lineageId(), view);
+  }
+
+  /** How readers know the cluster. */
+  public static String shownCluster(View view) {
+    return shown(view.clusterId(), view);
+  }
+
+  private static String shown(long id, View view) {
+    return view.clusterId() >= 0
+        ? Long.toHexString(id)
+        : Codec.digest(ByteBuffer.allocate(Long.BYTES).putLong(id).array()).substring(0, 16);
+  }
+}
