@@ -26,7 +26,7 @@ A set's admin has `OU=reader` first. An earlier release that meets the certifica
 ## Revocation
 
 Serial numbers are in the ledger, and the API checks them at each request and while a stream lasts. A revocation list in a file would have to be copied to each monitor by hand.
-The monitors' and agents' ports do not check it: a monitor must be able to talk before it has a ledger.
+The agents' port checks them too, and the monitors' does not: a monitor must be able to talk before it has a ledger.
 
 ## Sign-in
 
@@ -42,4 +42,4 @@ The browser test runs against Keycloak, from Maven Central. It is part of the pa
 ## Limits
 
 - Readers are not kept to a set.
-- A restore from a backup forgets later revocations. Seven days of life bound the harm.
+- A restore from a backup forgets later revocations, so it [ends people's certificates](../bugs/security/restore-undoes-a-revocation.md).

@@ -37,20 +37,28 @@ function showPerson(children) {
 
 async function signOut() {
   isSignedOut = true;
-  await post("auth/logout", "{}", "");
+  await send("auth/logout", { body: "{}" });
   location.replace("signed-out.html");
 }
 
-/** @param {string} path @param {string} body @param {string} note */
-async function post(path, body, note) {
-  const headers = {
-    "Content-Type": "application/json",
-    "Causeline-Note": encodeURIComponent(note),
-  };
-  const response = await fetch(path, { method: "POST", headers, body });
+/** With a body it is a POST. @param {string} path @param {{body?: string, headers?: object}} request */
+async function send(path, { body, headers } = {}) {
+  const response = await fetch(path, {
+    ...(body && { method: "POST", body }),
+    headers: { "Content-Type": "application/json", ...headers },
+  });
+  const answer = await response.json();
   if (!response.ok) {
-    throw new Error((await response.json()).error);
+    throw new Error(answer.error);
   }
+  return answer;
+}
+
+/** Its basis keeps a request that is held up from undoing a later change. @param {string} path @param {string} body @param {string} note */
+async function post(path, body, note) {
+  const { number } = await send("api/v1/basis");
+  const headers = { "Causeline-Note": encodeURIComponent(note), "Causeline-Basis": number };
+  await send(path, { body, headers });
 }
 
 /** Whether they may change this set, or with none, any. @param {string} [set] */

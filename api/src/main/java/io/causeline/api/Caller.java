@@ -1,5 +1,8 @@
 package io.causeline.api;
 
+import java.util.concurrent.TimeUnit;
+import io.causeline.ledger.Lineage;
+import java.util.Set;
 import io.causeline.ledger.Author;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -47,6 +50,22 @@ public record Caller(
 
   public static Caller of(Context http) {
     return Objects.requireNonNull(http.attribute(ATTRIBUTE));
+  }
+
+  /** Throws if the certificate has expired, or is or may have been revoked. */
+  public void requireValid(Set<String> revoked, Lineage lineage) {
+    // A generation is the wall clock's time at the recovery, and certificates have whole seconds.
+    long restored = TimeUnit.MILLISECONDS.toSeconds(lineage.generation());
+    if (expires.isBefore(Instant.now())) {
+      throw Refusal.forbidden("this certificate has expired");
+    } else if (serial != null && revoked.contains(serial)) {
+      throw Refusal.forbidden("this certificate has been revoked");
+    } else if (personSince != null && personSince.getEpochSecond() < restored) {
+      throw Refusal.forbidden(
+          ("this certificate is from before the cluster was restored, at %s, which may have lost"
+                  + " its revocation; get a new one")
+              .formatted(Instant.ofEpochSecond(restored)));
+    }
   }
 
   void attachTo(Context http) {

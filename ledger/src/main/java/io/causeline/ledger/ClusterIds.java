@@ -16,16 +16,16 @@ public final class ClusterIds {
 
   /** How readers know the {@linkplain View#lineageId lineage}. */
   public static String shownLineage(View view) {
-    return shown(view.lineageId(), view);
+    return shown(view.lineageId(), view.clusterId());
   }
 
   /** How readers know the cluster. */
   public static String shownCluster(View view) {
-    return shown(view.clusterId(), view);
+    return shown(view.clusterId(), view.clusterId());
   }
 
-  private static String shown(long id, View view) {
-    return view.clusterId() >= 0
+  static String shown(long id, long cluster) {
+    return cluster >= 0
         ? Long.toHexString(id)
         : Codec.digest(ByteBuffer.allocate(Long.BYTES).putLong(id).array()).substring(0, 16);
   }

@@ -47,24 +47,12 @@ final class AuditRoutes {
   /** A connection can outlast its certificate, and so can one answer. */
   private void refuseIfRevoked(Context http) {
     Caller caller = Caller.of(http);
-    Runnable check = () -> requireValid(caller, ledger.unconfirmed().storage());
+    Runnable check = () -> {
+          View.Storage stored = ledger.unconfirmed().storage();
+          caller.requireValid(stored.revoked(), stored.lineage());
+        };
     check.run();
     Guard.checkWhileItLasts(http, check);
-  }
-
-  private static void requireValid(Caller caller, View.Storage stored) {
-    // A generation is the wall clock's time at the recovery, and certificates have whole seconds.
-    long restored = TimeUnit.MILLISECONDS.toSeconds(stored.lineage().generation());
-    if (caller.expires().isBefore(Instant.now())) {
-      throw Refusal.forbidden("this certificate has expired");
-    } else if (caller.serial() != null && stored.revoked().contains(caller.serial())) {
-      throw Refusal.forbidden("this certificate has been revoked");
-    } else if (caller.personSince() != null && caller.personSince().getEpochSecond() < restored) {
-      throw Refusal.forbidden(
-          ("this certificate is from before the cluster was restored, at %s, which may have lost"
-                  + " its revocation; get a new one")
-              .formatted(Instant.ofEpochSecond(restored)));
-    }
   }
 
   private static CompletableFuture<?> revoke(Context http, Requests.Revoke request, Changes to) {
