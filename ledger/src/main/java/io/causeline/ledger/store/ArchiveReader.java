@@ -96,7 +96,7 @@ final class ArchiveReader implements StoredFindings {
   }
 
   private <T> List<Change<Supplier<T>>> gapChanges(
-      long sequence, int limit, Function<String, Optional<T>> byId, Function<Gap, T> ofWithdrawn) {
+      long sequence, int limit, Function<String, Optional<? extends T>> byId, Function<Gap, T> ofWithdrawn) {
     List<Change<Supplier<T>>> all = new ArrayList<>(after(Layout.GAP_CHANGES, sequence, limit, byId));
     for (Change<Gap> end : WithdrawnGaps.after(sequence, limit, reading)) {
       all.add(new Change<>(end.sequence(), () -> ofWithdrawn.apply(end.value())));
