@@ -1,11 +1,9 @@
 package io.causeline.api;
 
-import io.causeline.ledger.AgentNotes;
-import io.causeline.ledger.Basis;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.AuditEntry;
+import io.causeline.ledger.Basis;
 import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
@@ -33,8 +31,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -76,7 +76,10 @@ public final class ApiClient {
     this(new Connection(addresses.stream().distinct().toList(), credentials), Map.of(), null);
   }
 
-  private ApiClient(Connection connection, Map<String, String> headers, @Nullable AtomicReference<@Nullable Long> basisOfReads) {
+  private ApiClient(
+      Connection connection,
+      Map<String, String> headers,
+      @Nullable AtomicReference<@Nullable Long> basisOfReads) {
     this.connection = connection;
     this.headers = headers;
     this.basisOfReads = basisOfReads;

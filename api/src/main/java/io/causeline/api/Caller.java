@@ -1,9 +1,7 @@
 package io.causeline.api;
 
-import java.util.concurrent.TimeUnit;
-import io.causeline.ledger.Lineage;
-import java.util.Set;
 import io.causeline.ledger.Author;
+import io.causeline.ledger.Lineage;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.javalin.http.Context;
@@ -13,6 +11,8 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param personSince when a person's certificate was issued; null for a tool's, and without TLS
  */
 public record Caller(
-    String name, @Nullable String serial, Instant expires, @Nullable List<String> sets, boolean isAdmin, @Nullable Instant personSince) {
+    String name,
+    @Nullable String serial,
+    Instant expires,
+    @Nullable List<String> sets,
+    boolean isAdmin,
+    @Nullable Instant personSince) {
   private static final String ATTRIBUTE = "causeline.caller";
   private static final int TEXT_CHARACTERS_MOST = 256;
 
@@ -45,7 +50,8 @@ public record Caller(
 
   /** Without credentials, only root and this process's own user get in. */
   static Caller ofLocalUser(long id) {
-    return new Caller(id == 0 ? "root" : System.getProperty("user.name"), null, Instant.MAX, null, true, null);
+    return new Caller(
+        id == 0 ? "root" : System.getProperty("user.name"), null, Instant.MAX, null, true, null);
   }
 
   public static Caller of(Context http) {

@@ -41,7 +41,10 @@ public final class GapSurvey {
 
   /** Earliest first. */
   public List<Gap> gaps() {
-    return gaps.values().stream().filter(gap -> !AgentNotes.isWithdrawn(gap)).sorted(Comparator.comparing(Gap::from)).toList();
+    return gaps.values().stream()
+        .filter(gap -> !AgentNotes.isWithdrawn(gap))
+        .sorted(Comparator.comparing(Gap::from))
+        .toList();
   }
 
   /** Whether a gap lists keys that were not read. */

@@ -30,9 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,7 +55,8 @@ class EveryRouteTest {
 
   /** One holder of a credential, and where they send requests. */
   private record Sender(HttpClient http, String origin, List<String> headers) {
-    CompletableFuture<HttpResponse<String>> send(String method, String path, String body, String... more) {
+    CompletableFuture<HttpResponse<String>> send(
+        String method, String path, String body, String... more) {
       var request =
           HttpRequest.newBuilder(URI.create(origin + path))
               .method(method, HttpRequest.BodyPublishers.ofString(body))
@@ -85,7 +84,10 @@ class EveryRouteTest {
   @BeforeEach
   void start() throws Exception {
     authority =
-        new CertificateBuilder().subject("CN=test").setIsCertificateAuthority(true).buildSelfSigned();
+        new CertificateBuilder()
+            .subject("CN=test")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
     monitor = new TestMonitor(dir.resolve("ledger"));
     AuditTest.furnish(monitor);
     Ledger pausing = around(Ledger.class, monitor.ledger(), "unconfirmed", this::pauseAfter);
@@ -93,11 +95,13 @@ class EveryRouteTest {
         ApiServer.start(
             new ApiConfig(TestMonitor.ANY_PORT, issue("OU=monitor"), List.of()),
             around(Backend.class, monitor, "ledger", real -> pausing));
-    admin = new ApiClient(List.of("127.0.0.1:" + server.port()), Credentials.load(issue("OU=admin")));
+    admin =
+        new ApiClient(List.of("127.0.0.1:" + server.port()), Credentials.load(issue("OU=admin")));
     provider = new TestProvider(dir);
     var settings = provider.settings("readers = staff\nadmins = sre\nset.yard = yard");
     gateway =
-        new TeamGateway(admin, TestMonitor.ANY_PORT, "https://web.example", settings, InstantSource.system());
+        new TeamGateway(
+            admin, TestMonitor.ANY_PORT, "https://web.example", settings, InstantSource.system());
   }
 
   @AfterEach
@@ -221,7 +225,8 @@ class EveryRouteTest {
       if (!path.equals(ROOT + "stream")) {
         assertThat(reader.send("GET", path, "").get().body())
             .as(path)
-            .doesNotContain(Long.toHexString(secret), Long.toString(secret), Long.toUnsignedString(secret));
+            .doesNotContain(
+                Long.toHexString(secret), Long.toString(secret), Long.toUnsignedString(secret));
       }
     }
   }
@@ -251,7 +256,10 @@ class EveryRouteTest {
 
   private Path issue(String subject) throws Exception {
     X509Bundle own =
-        new CertificateBuilder().subject(subject).addSanIpAddress("127.0.0.1").buildIssuedBy(authority);
+        new CertificateBuilder()
+            .subject(subject)
+            .addSanIpAddress("127.0.0.1")
+            .buildIssuedBy(authority);
     Path folder = Files.createTempDirectory(dir, "credentials");
     Files.writeString(folder.resolve(Credentials.AUTHORITY_FILE), authority.getCertificatePEM());
     Files.writeString(folder.resolve(Credentials.CERTIFICATE_FILE), own.getCertificatePEM());
@@ -276,7 +284,10 @@ class EveryRouteTest {
   }
 
   private static Sender speakingForBo(Sender sender) {
-    return new Sender(sender.http, sender.origin, List.of("Content-Type", "application/json", Requests.FOR, "bo"));
+    return new Sender(
+        sender.http,
+        sender.origin,
+        List.of("Content-Type", "application/json", Requests.FOR, "bo"));
   }
 
   private Sender signedIn(String group) throws Exception {

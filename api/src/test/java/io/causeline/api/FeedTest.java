@@ -1,15 +1,14 @@
 package io.causeline.api;
 
-import java.util.Map;
-import io.causeline.report.Findings;
-import io.causeline.ledger.AgentNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.api.server.ApiServer;
 import io.causeline.api.server.HeldAnswers;
+import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.SkippedPositions;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -120,7 +120,10 @@ class FeedTest {
       monitor.store(List.of(), open);
       long place = get(server, "changes").get("next").asLong();
       monitor.store(List.of(), open.endingAt(Samples.START.plusSeconds(9)));
-      monitor.ledger().submit(new Findings(List.of(), List.of(), List.of(id), Map.of(), Map.of())).join();
+      monitor
+          .ledger()
+          .submit(new Findings(List.of(), List.of(), List.of(id), Map.of(), Map.of()))
+          .join();
 
       for (String path : List.of("changes?", "changes?waitMs=1&", "gaps?", "gaps?brief=true&")) {
         JsonNode changes = get(server, path + "after=" + place).get("changes");

@@ -25,7 +25,8 @@ class RestoredCertificatesTest {
           CN=pods,OU=witness           | false | -5 | true
           """)
   void aRestoreEndsOnlyTheCertificatesOfPeopleFromBeforeIt(
-      String subject, boolean ofOwnAuthority, int secondsAfterRestore, boolean isValid) throws Exception {
+      String subject, boolean ofOwnAuthority, int secondsAfterRestore, boolean isValid)
+      throws Exception {
     Instant restored = Instant.now().minusSeconds(60);
     Instant issued = restored.plusSeconds(secondsAfterRestore);
     var authority =

@@ -1,40 +1,21 @@
 package io.causeline.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.JWSSigner;
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.RSASSASigner;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.RSAKey;
-import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
-import com.nimbusds.jwt.JWTClaimsSet;
-import com.nimbusds.jwt.PlainJWT;
-import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.util.URLUtils;
-import com.sun.net.httpserver.HttpServer;
 import io.causeline.api.server.ApiServer;
 import io.causeline.api.server.TeamGateway;
-import io.causeline.api.signin.OidcSettings;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,9 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * With a {@link TestProvider}. The page's tests have a real one.
- */
+/** With a {@link TestProvider}. The page's tests have a real one. */
 @Timeout(60)
 class TeamGatewayTest {
   private static final String PUBLIC = "https://causeline.example";
@@ -71,7 +50,8 @@ class TeamGatewayTest {
             cluster,
             TestMonitor.ANY_PORT,
             "https://Causeline.example:443/",
-            provider.settings("readers = staff\r\nadmins = ACME\\sre\r\nset.docks = docks, yard\r\n"),
+            provider.settings(
+                "readers = staff\r\nadmins = ACME\\sre\r\nset.docks = docks, yard\r\n"),
             () -> Instant.now().plus(ahead));
   }
 
@@ -202,7 +182,9 @@ class TeamGatewayTest {
 
   private static HttpResponse<String> signIn(String fault, String screen) throws Exception {
     HttpResponse<String> begun = get("auth/login?to=" + screen);
-    provider.idToken = provider.token(fault, fault.equals("nonce") ? "another" : parameter(begun, "nonce"), "docks");
+    provider.idToken =
+        provider.token(
+            fault, fault.equals("nonce") ? "another" : parameter(begun, "nonce"), "docks");
     return get(
         "auth/callback?code=c&state=" + parameter(begun, "state"), "Cookie", cookie(begun, ""));
   }
@@ -236,5 +218,4 @@ class TeamGatewayTest {
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.port() + "/" + path));
     return headers.length == 0 ? request : request.headers(headers);
   }
-
 }

@@ -1,13 +1,13 @@
 package io.causeline.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -15,38 +15,16 @@ import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
-import com.nimbusds.jwt.SignedJWT;
-import com.nimbusds.oauth2.sdk.util.URLUtils;
 import com.sun.net.httpserver.HttpServer;
-import io.causeline.api.server.ApiServer;
-import io.causeline.api.server.TeamGateway;
 import io.causeline.api.signin.OidcSettings;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-
-import com.nimbusds.jose.JWSObject;
-import com.nimbusds.jose.Payload;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** An OpenID Connect provider that gives out whatever token it is told to. */
 final class TestProvider implements AutoCloseable {
@@ -90,14 +68,17 @@ final class TestProvider implements AutoCloseable {
   }
 
   String token(String fault, String nonce, String group) throws JOSEException {
-    Instant end = Instant.now().plusSeconds(fault.equals("expired") ? -120 : fault.equals("just expired") ? -2 : 600);
+    Instant end =
+        Instant.now()
+            .plusSeconds(fault.equals("expired") ? -120 : fault.equals("just expired") ? -2 : 600);
     JWTClaimsSet claims =
         new JWTClaimsSet.Builder()
             .issuer(fault.equals("issuer") ? issuer() + "/other" : issuer())
             .audience(fault.equals("audience") ? "wiki" : "causeline")
             .subject("1")
             .issueTime(Date.from(Instant.now().minusSeconds(300)))
-            .expirationTime(Set.of("endless", "null expiry").contains(fault) ? null : Date.from(end))
+            .expirationTime(
+                Set.of("endless", "null expiry").contains(fault) ? null : Date.from(end))
             .claim("nonce", nonce)
             .claim("preferred_username", "ana")
             .claim("groups", List.of(group))
@@ -111,7 +92,9 @@ final class TestProvider implements AutoCloseable {
             ? new MACSigner(SECRET)
             : new RSASSASigner(fault.equals("forged") ? new RSAKeyGenerator(2048).generate() : key);
     JWSAlgorithm algorithm = symmetric ? JWSAlgorithm.HS256 : JWSAlgorithm.RS256;
-    var payload = new Payload(claims.toJSONObject(/* includeClaimsWithNullValues= */ fault.equals("null expiry")));
+    var payload =
+        new Payload(
+            claims.toJSONObject(/* includeClaimsWithNullValues= */ fault.equals("null expiry")));
     var token = new JWSObject(new JWSHeader.Builder(algorithm).keyID("k").build(), payload);
     token.sign(signer);
     return token.serialize();

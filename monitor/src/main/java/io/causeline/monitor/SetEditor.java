@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import java.util.Set;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.engine.host.PastRule;

@@ -1,12 +1,12 @@
 package io.causeline.recorder;
 
-import io.causeline.recorder.fields.HashedFields;
 import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.base.ClassNotes;
 import io.causeline.recorder.base.ClassTable;
 import io.causeline.recorder.fields.AllowedMethods;
 import io.causeline.recorder.fields.Constants;
 import io.causeline.recorder.fields.FieldPath;
+import io.causeline.recorder.fields.HashedFields;
 import io.causeline.recorder.fields.IdForm;
 import io.causeline.recorder.fields.Namesakes;
 import io.causeline.recorder.fields.Namesakes.Fit;
@@ -429,7 +429,8 @@ public final class AppliedPlan {
     boolean[] hashed = new boolean[names.size()];
     for (int i = 0; i < fields.length; i++) {
       hashed[i] = plan.hashedFields().contains(names.get(i));
-      fields[i] = new FieldPath(type, names.get(i), methods, hashed[i] ? HashedFields.NONE : secrets);
+      fields[i] =
+          new FieldPath(type, names.get(i), methods, hashed[i] ? HashedFields.NONE : secrets);
     }
     Shape shape = new Shape(nameOf(type), List.copyOf(types), names, plan.version());
     return new Reading(role, isWatched, shape, fields, hashed);

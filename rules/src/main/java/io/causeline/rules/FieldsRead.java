@@ -14,9 +14,11 @@ public final class FieldsRead {
   /**
    * What the next rules read and the installed ones do not, such as {@code Pay.card.number}. A
    * field that was hashed and no longer is counts as new, and so does one that only rules which are
-   * {@code off} had named. What is new in a rule that is off is listed now, and not when it goes on.
+   * {@code off} had named. What is new in a rule that is off is listed now, and not when it goes
+   * on.
    */
-  public static List<String> added(Map<String, String> installedTexts, Set<String> off, RuleSets next) {
+  public static List<String> added(
+      Map<String, String> installedTexts, Set<String> off, RuleSets next) {
     Set<String> added = of(next.all());
     try {
       RuleSet installed = RuleSets.compile(installedTexts).all();

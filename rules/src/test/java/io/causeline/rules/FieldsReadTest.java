@@ -1,16 +1,17 @@
 package io.causeline.rules;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FieldsReadTest {
   private static final String PAY = "rule a { never any sends Pay(card.number: c) }";
 
-  private static List<String> added(String installed, String next, String... off) throws RuleException {
+  private static List<String> added(String installed, String next, String... off)
+      throws RuleException {
     Map<String, String> texts =
         Map.of("own", installed, "other", "rule o { never any sends Go(id: i) }");
     return FieldsRead.added(texts, Set.of(off), RuleSets.compile(texts, "own", "f", next));

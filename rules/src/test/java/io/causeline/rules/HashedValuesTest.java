@@ -101,9 +101,18 @@ class HashedValuesTest {
         .containsExactly("o1", "o1");
     assertThat(read(BASKET, "cards[].value", "cards[].key", "cards.size()"))
         .containsExactly(new Elements(List.of("main")), 1L);
-    assertThat(read(new Visit(new Person(MARK, new Town("Ulm"))), "customer.name", "customer.town.name"))
+    assertThat(
+            read(
+                new Visit(new Person(MARK, new Town("Ulm"))),
+                "customer.name",
+                "customer.town.name"))
         .containsExactly("Ulm");
-    assertThat(read(Value.newBuilder().setBoolValue(true).build(), "string_value", "bool_value", "kind_case"))
+    assertThat(
+            read(
+                Value.newBuilder().setBoolValue(true).build(),
+                "string_value",
+                "bool_value",
+                "kind_case"))
         .containsExactly(true, "BOOL_VALUE");
   }
 
@@ -116,7 +125,12 @@ class HashedValuesTest {
     }
     record Owner(Purse purse) {}
 
-    assertThat(read(new Owner(new Purse(List.of(MARK))), "cards", "purse.all()[].cards", "purse.all()[]"))
+    assertThat(
+            read(
+                new Owner(new Purse(List.of(MARK))),
+                "cards",
+                "purse.all()[].cards",
+                "purse.all()[]"))
         .last()
         .isEqualTo(Values.UNREADABLE);
   }

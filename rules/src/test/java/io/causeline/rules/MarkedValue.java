@@ -13,11 +13,11 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -62,7 +62,8 @@ final class MarkedValue {
   }
 
   /** What leaves an application in which rules may call every method. */
-  static Map<String, @Nullable Object> read(Object message, List<String> hashed, List<String> shown) {
+  static Map<String, @Nullable Object> read(
+      Object message, List<String> hashed, List<String> shown) {
     CapturePlan plan =
         new RuleSet(shown, List.of(), new Hashing(hashed, List.of(), List.of()), List.of())
             .capturePlan(1);
@@ -119,7 +120,8 @@ final class MarkedValue {
   private static Map<String, Object> partsOf(Object owner) {
     Map<String, Object> parts = storedIn(owner);
     Method[] methods = owner.getClass().getMethods();
-    for (Method method : Stream.of(methods).sorted(Comparator.comparing(Method::getName)).toList()) {
+    for (Method method :
+        Stream.of(methods).sorted(Comparator.comparing(Method::getName)).toList()) {
       if (method.getParameterCount() == 0
           && !method.getReturnType().isPrimitive()
           && !Modifier.isStatic(method.getModifiers())

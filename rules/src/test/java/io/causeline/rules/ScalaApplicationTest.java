@@ -1,16 +1,16 @@
 package io.causeline.rules;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.recorder.doubles.Transcript;
 import io.causeline.wire.Values;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,8 +37,11 @@ class ScalaApplicationTest {
       application.withCards.forEach(
           (name, message) -> {
             String hashed = name.split(" ", -1)[0];
-            leaks.computeIfAbsent(name, none -> new ArrayList<>()).addAll(MarkedValue.leaks(message, hashed));
-            var beside = MarkedValue.read(message, List.of(hashed), List.of("order", "copy$default$1()"));
+            leaks
+                .computeIfAbsent(name, none -> new ArrayList<>())
+                .addAll(MarkedValue.leaks(message, hashed));
+            var beside =
+                MarkedValue.read(message, List.of(hashed), List.of("order", "copy$default$1()"));
             if (beside.containsKey("order")) {
               assertThat(beside.values()).as(name).containsOnly("o1");
             }

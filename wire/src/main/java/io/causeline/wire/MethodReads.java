@@ -6,13 +6,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.Handle;
 
 /** Finds the fields from which a method's result may come, by its code and the code it calls. */
 public final class MethodReads {
@@ -47,7 +47,9 @@ public final class MethodReads {
     }
   }
 
-  /** Whether a method of this name, such as {@code toString}, tells of all that its object holds. */
+  /**
+   * Whether a method of this name, such as {@code toString}, tells of all that its object holds.
+   */
   public static boolean goesThroughAll(String method) {
     return OF_WHOLE_OBJECTS.matcher(method + "()").matches();
   }

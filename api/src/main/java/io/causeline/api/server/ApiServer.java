@@ -1,6 +1,5 @@
 package io.causeline.api.server;
 
-import java.util.function.Predicate;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Backend;
 import io.causeline.api.Guard;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one monitor's HTTP API, web page and metrics, and calls its webhooks. */
@@ -73,7 +73,8 @@ public final class ApiServer implements AutoCloseable {
 
   /** The paths that take a POST, for the test that each is in the record of changes. */
   public List<String> postedPaths() {
-    return paths(it -> it.isHttpMethod() && !List.of(HandlerType.GET, HandlerType.HEAD).contains(it));
+    return paths(
+        it -> it.isHttpMethod() && !List.of(HandlerType.GET, HandlerType.HEAD).contains(it));
   }
 
   /** The paths that take a GET, for the test that none answers a revoked certificate. */

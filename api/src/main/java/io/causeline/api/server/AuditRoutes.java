@@ -1,7 +1,5 @@
 package io.causeline.api.server;
 
-import java.util.concurrent.TimeUnit;
-import io.causeline.ledger.View;
 import io.causeline.api.Caller;
 import io.causeline.api.Guard;
 import io.causeline.api.Query;
@@ -10,9 +8,9 @@ import io.causeline.api.Requests;
 import io.causeline.api.SetFile;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.View;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 
 /** The paths for the record of changes, and for revoking certificates. */
@@ -47,7 +45,8 @@ final class AuditRoutes {
   /** A connection can outlast its certificate, and so can one answer. */
   private void refuseIfRevoked(Context http) {
     Caller caller = Caller.of(http);
-    Runnable check = () -> {
+    Runnable check =
+        () -> {
           View.Storage stored = ledger.unconfirmed().storage();
           caller.requireValid(stored.revoked(), stored.lineage());
         };

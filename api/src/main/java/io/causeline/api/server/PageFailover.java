@@ -1,7 +1,7 @@
 package io.causeline.api.server;
 
-import io.causeline.ledger.ClusterIds;
 import io.causeline.api.Refusal;
+import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;

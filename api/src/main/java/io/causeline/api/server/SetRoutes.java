@@ -222,7 +222,9 @@ final class SetRoutes {
 
   /** One that was added before has kept its first id. */
   private StoredWebhook asStored(StoredWebhook added) {
-    return current().webhooks().stream().filter(added::hasSetAndUrlOf).findAny()
+    return current().webhooks().stream()
+        .filter(added::hasSetAndUrlOf)
+        .findAny()
         .orElseThrow(() -> new Refusal(409, "the webhook was added, and has since been removed"));
   }
 

@@ -1,13 +1,13 @@
 package io.causeline.api.server;
 
-import io.causeline.api.Connection;
-import io.causeline.api.Requests;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Caller;
+import io.causeline.api.Connection;
 import io.causeline.api.Guard;
 import io.causeline.api.Query;
 import io.causeline.api.Refusal;
+import io.causeline.api.Requests;
 import io.causeline.api.StudiesClient;
 import io.causeline.api.signin.OidcSettings;
 import io.causeline.api.signin.Person;

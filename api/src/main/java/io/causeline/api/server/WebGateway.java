@@ -1,7 +1,7 @@
 package io.causeline.api.server;
 
-import io.causeline.api.Connection;
 import io.causeline.api.ApiClient;
+import io.causeline.api.Connection;
 import io.causeline.api.Guard;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;

@@ -1,6 +1,5 @@
 package io.causeline.api.server;
 
-import java.util.List;
 import io.causeline.api.Guard;
 import io.causeline.api.Refusal;
 import io.causeline.api.Requests;
@@ -20,6 +19,7 @@ import io.javalin.util.JavalinBindException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;

@@ -1,7 +1,5 @@
 package io.causeline.api.signin;
 
-import java.time.Instant;
-import java.util.Date;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -41,6 +39,8 @@ import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import io.causeline.api.Refusal;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

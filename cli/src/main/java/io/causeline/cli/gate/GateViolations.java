@@ -1,6 +1,5 @@
 package io.causeline.cli.gate;
 
-import java.util.Optional;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;

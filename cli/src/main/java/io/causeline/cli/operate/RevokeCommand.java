@@ -1,6 +1,5 @@
 package io.causeline.cli.operate;
 
-import java.io.UncheckedIOException;
 import io.causeline.api.Refusal;
 import io.causeline.cli.cluster.ChangeOptions;
 import io.causeline.cli.terminal.Exit;
@@ -10,6 +9,7 @@ import io.causeline.ledger.Revocation;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

@@ -1,10 +1,9 @@
 package io.causeline.cli.rules;
 
-import io.causeline.api.Switch;
-import java.util.Set;
 import io.causeline.api.ApiClient;
 import io.causeline.api.SetFile;
 import io.causeline.api.Status;
+import io.causeline.api.Switch;
 import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
 import io.causeline.rules.Clause;
@@ -16,6 +15,7 @@ import io.causeline.rules.RuleSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Says what a rule file keeps and forgets of the one that is installed. */

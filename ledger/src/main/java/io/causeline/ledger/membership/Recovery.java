@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -132,9 +131,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     long promised = answers.stream().mapToLong(ReplicaStatus::promised).max().orElse(0);
     Proposal proposal =
         new Proposal(
-            source.clusterId() != 0
-                ? source.clusterId()
-                : ClusterIds.draw(),
+            source.clusterId() != 0 ? source.clusterId() : ClusterIds.draw(),
             Math.max(Math.max(promised, best.position().generation()) + 1, wallMillis),
             source.self(),
             Stream.concat(founding.stream().map(ReplicaStatus::self), vacancies).toList(),

@@ -96,8 +96,12 @@ final class ArchiveReader implements StoredFindings {
   }
 
   private <T> List<Change<Supplier<T>>> gapChanges(
-      long sequence, int limit, Function<String, Optional<? extends T>> byId, Function<Gap, T> ofWithdrawn) {
-    List<Change<Supplier<T>>> all = new ArrayList<>(after(Layout.GAP_CHANGES, sequence, limit, byId));
+      long sequence,
+      int limit,
+      Function<String, Optional<? extends T>> byId,
+      Function<Gap, T> ofWithdrawn) {
+    List<Change<Supplier<T>>> all =
+        new ArrayList<>(after(Layout.GAP_CHANGES, sequence, limit, byId));
     for (Change<Gap> end : WithdrawnGaps.after(sequence, limit, reading)) {
       all.add(new Change<>(end.sequence(), () -> ofWithdrawn.apply(end.value())));
     }
@@ -116,7 +120,9 @@ final class ArchiveReader implements StoredFindings {
       all.addAll(after(Layout.REPORT_CHANGES, sequence, limit, this::reportAsJson));
     }
     if (kinds.contains(Written.Kind.GAP)) {
-      all.addAll(gapChanges(sequence, limit, id -> gap(id).map(ArchiveReader::asJson), ArchiveReader::asJson));
+      all.addAll(
+          gapChanges(
+              sequence, limit, id -> gap(id).map(ArchiveReader::asJson), ArchiveReader::asJson));
     }
     if (kinds.contains(Written.Kind.SUSPECT)) {
       all.addAll(after(Layout.SUSPECT_CHANGES, sequence, limit, this::suspectAsJson));

@@ -48,7 +48,11 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
       // One that is added again keeps its id, but may gain or lose its values.
       StoredWebhook wanted = add.webhook();
       String id =
-          state.webhooks.all().stream().filter(wanted::hasSetAndUrlOf).findAny().orElse(wanted).id();
+          state.webhooks.all().stream()
+              .filter(wanted::hasSetAndUrlOf)
+              .findAny()
+              .orElse(wanted)
+              .id();
       return ofWebhook("add", new StoredWebhook(id, wanted.url(), wanted.set()));
     } else if (command instanceof Command.RemoveWebhook remove) {
       return state.webhooks.all().stream()

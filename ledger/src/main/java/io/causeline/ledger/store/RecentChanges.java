@@ -1,19 +1,19 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.migration.OldEntries;
-import io.causeline.ledger.StoredWebhook;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Codec;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.migration.OldEntries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest changes that operators have made, against which each {@link Basis} is checked.
@@ -76,7 +76,8 @@ public record RecentChanges(long after, List<Made> made) {
     if (basis.began() < recent.after
         || basis.began() > basis.seen()
         || basis.seen() > head.lastChange
-        || recent.since(basis.began()).stream().anyMatch(one -> one.changed(subject) || one.changed(second))) {
+        || recent.since(basis.began()).stream()
+            .anyMatch(one -> one.changed(subject) || one.changed(second))) {
       return OVERTAKEN;
     }
     if (recent.since(basis.seen()).stream()

@@ -21,7 +21,8 @@ final class WithdrawnGaps {
 
   static void keep(StoredGap closed, Database.Writing writing) {
     Gap gap = closed.gap();
-    writing.put(Layout.WITHDRAWN_GAPS + Layout.sortable(closed.sequence()), gap.endingAt(gap.from()));
+    writing.put(
+        Layout.WITHDRAWN_GAPS + Layout.sortable(closed.sequence()), gap.endingAt(gap.from()));
     List<String> all = writing.keysUnder(Layout.WITHDRAWN_GAPS).stream().sorted().toList();
     all.subList(0, Math.max(0, all.size() - KEPT))
         .forEach(oldest -> writing.delete(Layout.WITHDRAWN_GAPS + oldest));

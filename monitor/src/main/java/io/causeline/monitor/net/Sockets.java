@@ -1,6 +1,5 @@
 package io.causeline.monitor.net;
 
-import java.util.function.Predicate;
 import io.causeline.ledger.security.Loopback;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.peer.Counters;
@@ -39,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

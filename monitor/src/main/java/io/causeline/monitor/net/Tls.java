@@ -1,6 +1,5 @@
 package io.causeline.monitor.net;
 
-import java.util.function.Predicate;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.netty.buffer.ByteBufAllocator;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 
 /**

@@ -46,9 +46,7 @@ final class Contents {
   /** {@link PathPart#ABSENT} if the class is no wrapper. */
   PathPart contentOf(Class<?> type) {
     PathPart known = wrappers.get(type);
-    return known != null
-        ? known
-        : wrappers.put(type, Privileged.get(() -> findContent(type)));
+    return known != null ? known : wrappers.put(type, Privileged.get(() -> findContent(type)));
   }
 
   private PathPart findContent(Class<?> type) {

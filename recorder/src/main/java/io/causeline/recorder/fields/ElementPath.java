@@ -32,7 +32,10 @@ final class ElementPath {
     ofElement = FieldPath.fromElement(rest, methods, secrets);
     Matcher entry = OF_ENTRY.matcher(rest);
     side = entry.matches() ? Side.valueOf(entry.group(1).toUpperCase(Locale.ROOT)) : null;
-    ofSide = side == null ? ofElement : FieldPath.fromElement(entry.group(2), methods, secrets.afterSide(entry.group(1)));
+    ofSide =
+        side == null
+            ? ofElement
+            : FieldPath.fromElement(entry.group(2), methods, secrets.afterSide(entry.group(1)));
   }
 
   /** Null if the collection cannot be read. It lists one too many of a longer one. */

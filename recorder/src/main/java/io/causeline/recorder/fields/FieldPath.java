@@ -74,7 +74,8 @@ public final class FieldPath {
   }
 
   /** Whatever of the {@code secrets} the path would reach is unreadable. */
-  public FieldPath(Class<?> messageClass, String path, AllowedMethods methods, HashedFields secrets) {
+  public FieldPath(
+      Class<?> messageClass, String path, AllowedMethods methods, HashedFields secrets) {
     this(path, methods, secrets, messageClass, part -> PathParts.find(messageClass, part, methods));
   }
 
@@ -84,7 +85,8 @@ public final class FieldPath {
   }
 
   public static FieldPath of(String name, PathPart member) {
-    return new FieldPath(name, AllowedMethods.ONLY_HARMLESS, HashedFields.NONE, null, only -> member);
+    return new FieldPath(
+        name, AllowedMethods.ONLY_HARMLESS, HashedFields.NONE, null, only -> member);
   }
 
   /** For the rest of a path after an element, such as {@code .sku}. It may be empty. */
@@ -92,7 +94,12 @@ public final class FieldPath {
     return new FieldPath(rest, methods, secrets, null, none -> PathPart.SELF);
   }
 
-  private FieldPath(String path, AllowedMethods methods, HashedFields secrets, @Nullable Class<?> owner, Function<String, PathPart> findFirst) {
+  private FieldPath(
+      String path,
+      AllowedMethods methods,
+      HashedFields secrets,
+      @Nullable Class<?> owner,
+      Function<String, PathPart> findFirst) {
     this.methods = methods;
     contents = new Contents(secrets);
     int each = path.indexOf(Elements.EACH);
@@ -248,7 +255,9 @@ public final class FieldPath {
         : before.next.put(type, step(find(type, parts[part]), type, part, before.secrets));
   }
 
-  /** The step for the {@code value} of a wrapper's content, which is kept under no value's class. */
+  /**
+   * The step for the {@code value} of a wrapper's content, which is kept under no value's class.
+   */
   private Step itself(Step before, int part) {
     Step known = before.next.get(void.class);
     return known != null

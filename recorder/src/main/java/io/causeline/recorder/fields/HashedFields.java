@@ -18,7 +18,8 @@ public final class HashedFields {
 
   /** These lead into an option, a collection or a tuple, where other ways lead too. */
   private static final Pattern OF_HOLDERS =
-      Pattern.compile("values?|keys?|keyset|get|orelsethrow|(head|last)(option)?|first|tooption|tostring|[0-9]+");
+      Pattern.compile(
+          "values?|keys?|keyset|get|orelsethrow|(head|last)(option)?|first|tooption|tostring|[0-9]+");
 
   private static final Pattern SLOT = Pattern.compile("[0-9]+");
   private static final Pattern COUNTING =
@@ -55,7 +56,9 @@ public final class HashedFields {
     return ahead.contains(List.of());
   }
 
-  /** Whether a path that ends here may give a hashed value, as {@code id} gives {@code id.value}. */
+  /**
+   * Whether a path that ends here may give a hashed value, as {@code id} gives {@code id.value}.
+   */
   boolean areReachedByEnd() {
     return shortened().contains(List.of());
   }
@@ -106,7 +109,9 @@ public final class HashedFields {
 
   /** Whether a wrapper's only field has the name of a hashed one. */
   boolean mayBeIn(Class<?> wrapper) {
-    return !all.isEmpty() && !StoredNames.isLibrarys(wrapper) && StoredNames.declares(wrapper, lastNames());
+    return !all.isEmpty()
+        && !StoredNames.isLibrarys(wrapper)
+        && StoredNames.declares(wrapper, lastNames());
   }
 
   private Set<List<String>> passing(Set<String> names) {

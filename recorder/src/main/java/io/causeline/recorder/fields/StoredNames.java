@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class StoredNames {
   private static final String SCALA_ONEOF = "scalapb.GeneratedOneof";
   private static final Pattern LIBRARY =
-      Pattern.compile("(scala|kotlin|com[.]google[.]common|org[.]apache[.]avro)[.].*|.*[.]protobuf(v3[.]internal)?[.][^.]+");
+      Pattern.compile(
+          "(scala|kotlin|com[.]google[.]common|org[.]apache[.]avro)[.].*|.*[.]protobuf(v3[.]internal)?[.][^.]+");
 
   /** What protobuf's generator keeps beside the values, to say which of them are set. */
   private static final Pattern SIGN = Pattern.compile(".*Case_|bitField[0-9]+_");
@@ -76,7 +77,8 @@ final class StoredNames {
   }
 
   static boolean isLibrarys(Class<?> type) {
-    return Modules.isJdk(type) || (LIBRARY.matcher(type.getName()).matches() && !ProtobufFields.isOfJava(type));
+    return Modules.isJdk(type)
+        || (LIBRARY.matcher(type.getName()).matches() && !ProtobufFields.isOfJava(type));
   }
 
   static boolean declares(Class<?> type, Set<String> wanted) {
@@ -110,7 +112,8 @@ final class StoredNames {
       String stored = field.getName();
       if (stored.equals(part)
           || FieldNames.inSource(stored).equals(part)
-          || (stored.endsWith("_") && FieldNames.loosely(stored).equals(FieldNames.loosely(part)))) {
+          || (stored.endsWith("_")
+              && FieldNames.loosely(stored).equals(FieldNames.loosely(part)))) {
         found.add(stored);
       }
     }

@@ -23,11 +23,22 @@ public record TestEnd(long process, long begun, long micros, @Nullable TestName 
     Matcher parts = LINE.matcher(line);
     TestName test = parts.matches() ? TestName.ofThread(parts.group(4)) : null;
     return test != null || (parts.matches() && parts.group(4).equals("system"))
-        ? new TestEnd(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3)), test)
+        ? new TestEnd(
+            Long.parseLong(parts.group(1)),
+            Long.parseLong(parts.group(2)),
+            Long.parseLong(parts.group(3)),
+            test)
         : null;
   }
 
   public String line() {
-    return process + " " + begun + " " + micros + " " + (test == null ? "system" : test.thread()) + "\n";
+    return process
+        + " "
+        + begun
+        + " "
+        + micros
+        + " "
+        + (test == null ? "system" : test.thread())
+        + "\n";
   }
 }

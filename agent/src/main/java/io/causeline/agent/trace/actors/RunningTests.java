@@ -109,7 +109,9 @@ public final class RunningTests {
         () -> {
           String roll = System.getProperty(GateRoll.PROPERTY);
           if (roll != null && now > 0) {
-            append(roll + TestEnd.SUFFIX, new TestEnd(ProcessHandle.current().pid(), begun, now, test));
+            append(
+                roll + TestEnd.SUFFIX,
+                new TestEnd(ProcessHandle.current().pid(), begun, now, test));
           }
         });
   }
