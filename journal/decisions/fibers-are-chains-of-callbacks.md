@@ -18,13 +18,13 @@ What one fiber leaves for another is an object that the library makes anyway: `I
 - ZIO's `foreachPar` joins by a counter, and only the last part completes the promise. Each part notes its past as it counts, and the loop takes that in `inheritAll`.
 - A fiber that is cancelled while it runs only finds a flag. The write of that field is hooked.
 - We took a sequential `Dispatcher` to have a second queue. It runs effects in its worker, so there a task must keep the worker's past, and in a parallel one it must not.
-- `join` and `cancel` look at the fiber when the effect is built. `join` returns an `IO.Pure`, so its read still comes when it is run. `cancel` of an ended fiber does not, and orders a little too early.
+- `join` and `cancel` look at the fiber when the effect is built. `join` returns an `IO.Pure`, so its read still comes when it is run. `cancel` of an ended fiber [is given one too](../bugs/order/cancel-ordered-too-early.md).
 - A review found three more of cats-effect's own that lie in a `Ref`, and were followed only if the waiter came first: `memoize`, now followed, and `CountDownLatch` and `CyclicBarrier`, now unknown (effects-waiter-comes-late). `Semaphore` and `Mutex` stay unseen, as the JDK's locks are.
 
 **Reactor.** `zip`, `when` and the end of a `flatMap` go on in the thread of the last source, so each source leaves its past in the operator. `Flux.zip` keeps one for each waiting element.
 
 **Coroutines** are not followed: `join`, `await` and channels all have paths that never suspend. Each resumption has an unknown past beside its resumer's. Inside `runBlocking` the caller's step goes on, so its sends stay its own.
 
-**Not done.** Reactor's other joins, an element that another thread drains from a `flatMap`, RxJava, Monix, cats-effect 2 and ZIO 1 [have an unknown past](joins-through-shared-state.md). The builds for Scala 3 were not tried, and the cost for each fiber was not timed. Each `IO.Pure` grows by a field.
+**Not done.** Reactor's other joins, an element that another thread drains from a `flatMap`, RxJava, Monix, cats-effect 2 and ZIO 1 [have an unknown past](joins-through-shared-state.md). The cost for each fiber was not timed. Each `IO.Pure` grows by a field.
 
 **Tests.** `FiberScenes`, `ReactorScenes` and `CoroutineScenes` in `OrderIT`, and on each release in `agent/releases`; `lab/finds/run effects`.

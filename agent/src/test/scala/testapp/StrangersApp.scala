@@ -68,7 +68,7 @@ object StrangersApp {
     val shared = new Shared(ActorSystem("strangers", Scene.config("")))
     val all = hops(shared.system)
     val random = new Random(1)
-    val routes = all.map(List(_)) ++ List.fill(arguments(0).toInt)(List.fill(2 + random.nextInt(2))(all(random.nextInt(all.size))))
+    val routes = all.map(List(_)) ++ List.fill(Integer.getInteger("programs.drawn").intValue)(List.fill(2 + random.nextInt(2))(all(random.nextInt(all.size))))
     for (route <- routes; overlap <- List(false, true)) shared.play(route.map(_.name).mkString("+")) {
       val begun = List.fill(Flows) {
         val notes = new LinkedBlockingQueue[Note]

@@ -1,5 +1,8 @@
 package io.causeline.agent;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import java.util.ArrayList;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,7 +19,7 @@ class LibrariesIT {
 
   @TestFactory
   Stream<DynamicTest> strangersStayStrangers() throws Exception {
-    return testsOf("StrangersApp", DRAWN);
+    return testsOf("StrangersApp");
   }
 
   @TestFactory
@@ -24,14 +27,37 @@ class LibrariesIT {
     return testsOf("ReleaseApp", "looks");
   }
 
-  static Stream<DynamicTest> testsOf(String main, String... arguments) throws Exception {
+  @TestFactory
+  Stream<DynamicTest> waitsAreNeverRaces() throws Exception {
+    return testsOf("ReleaseApp", "cats-waits", "zio-waits", "blocking");
+  }
+
+  /** {@code agent/scala-3} compiles the programs, and puts them in this folder beside the jars. */
+  @TestFactory
+  @EnabledIfSystemProperty(named = "effects", matches = ".+")
+  Stream<DynamicTest> alsoForScala3() throws Exception {
+    String folder = System.getProperty("effects");
+    String classPath = folder + "/classes" + File.pathSeparator + App.classPath(folder);
+    return testsOn(classPath, "ReleaseApp", "cats", "zio", "cats-waits", "zio-waits");
+  }
+
+  private static Stream<DynamicTest> testsOf(String main, String... arguments) throws Exception {
+    return testsOn(App.classPath(), main, arguments);
+  }
+
+  private static Stream<DynamicTest> testsOn(String classPath, String main, String... arguments)
+      throws Exception {
+    // With fewer threads than flows, strangers must meet on one.
+    List<String> options = new ArrayList<>(List.of("-XX:ActiveProcessorCount=3"));
+    options.add("-Dprograms.drawn=" + DRAWN);
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
-      // With fewer threads than flows, strangers must meet on one.
-      List<String> options = List.of(App.agent(monitor, "libraries"), "-XX:ActiveProcessorCount=3");
-      App.Result result = App.run(options, main, arguments);
-      assertThat(result.errors()).doesNotContain("causeline");
-      assertThat(monitor.records().losses()).isEmpty();
-      return new OrderIT().testsOf(monitor.records(), result);
+      options.add(App.agent(monitor, "libraries"));
+      try (App app = new App(options, classPath, main, arguments)) {
+        App.Result result = app.finish();
+        assertThat(result.errors()).doesNotContain("causeline");
+        assertThat(monitor.records().losses()).isEmpty();
+        return new OrderIT().testsOf(monitor.records(), result);
+      }
     }
   }
 }

@@ -288,26 +288,29 @@ class OrderIT {
 
   private boolean mayBeBefore(Entry first, Entry second) {
     return isBefore(first, second)
-        || hasUnknownPast(second, id -> !Stamp.isDated(id) || Stamp.dateOf(id) >= first.clock());
+        || unknownPastsDate(second) >= first.clock();
   }
 
   private boolean hasKnownPast(Entry last) {
-    return !hasUnknownPast(last, any -> true);
+    return unknownPastsDate(last) < 0;
   }
 
-  private boolean hasUnknownPast(Entry last, Predicate<Long> counts) {
+  /** The latest, or -1 if it has none. One with no date reaches up to the record that names it. */
+  private long unknownPastsDate(Entry last) {
+    long latest = -1;
     Set<Long> seen = new HashSet<>();
-    ArrayDeque<Long> next = new ArrayDeque<>(List.of(last.id()));
+    ArrayDeque<Entry> next = new ArrayDeque<>(List.of(last));
     while (!next.isEmpty()) {
-      long id = next.pop();
-      Entry at = byId.get(id);
-      if (id != Stamp.NONE && !Stamp.isRecord(id) && counts.test(id)) {
-        return true;
-      } else if (at != null && seen.add(id)) {
-        next.addAll(List.of(at.previous(), at.cause()));
+      Entry at = next.pop();
+      for (long id : List.of(at.previous(), at.cause())) {
+        if (id != Stamp.NONE && !Stamp.isRecord(id)) {
+          latest = Math.max(latest, Stamp.isDated(id) ? Stamp.dateOf(id) : at.clock());
+        } else if (byId.containsKey(id) && seen.add(id)) {
+          next.add(byId.get(id));
+        }
       }
     }
-    return false;
+    return latest;
   }
 
   private Entry receiveOf(String note) {

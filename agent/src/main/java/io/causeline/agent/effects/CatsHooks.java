@@ -1,5 +1,6 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
@@ -23,6 +24,10 @@ public final class CatsHooks {
   private static final String SET = "cats.effect.kernel.Deferred$State$Set";
   private static final String MEMOIZED = "cats.effect.kernel.GenConcurrent$Memoize$Finished";
   private static final String STD = "cats.effect.std.";
+  private static final String NEW_DISPATCHER = STD + "Dispatcher$RegState";
+  private static final String LATCH = STD + "CountDownLatch$ConcurrentCountDownLatch";
+  private static final String LISTING = "ConcurrentHashMap.values";
+  private static final String SUPERVISED = STD + "Supervisor$$anon$4";
 
   /** By the queue on which a thread waits in {@code unsafeRunSync}. */
   private static final IdentityTable<Completion> AWAITED = new IdentityTable<>();
@@ -68,7 +73,7 @@ public final class CatsHooks {
     public static void enter(@Argument(1) Holder scheduled) {
       Fiber fiber = Fiber.of(scheduled);
       if (!fiber.letGo()) {
-        fiber.wokenBy = Results.ownPast();
+        fiber.wake();
       }
     }
   }
@@ -99,6 +104,7 @@ public final class CatsHooks {
   public static final class TakeResult {
     @OnMethodExit
     public static void exit(@Argument(0) Noted state, @Return @Nullable Object result) {
+      Fiber.goOn();
       Offer first = null;
       for (Offer offer = (Offer) state.causelineOutcome(); offer != null; offer = offer.earlier) {
         if (offer.result == result && first == null) {
@@ -144,8 +150,8 @@ public final class CatsHooks {
   public static final class EndIoFiber {
     @OnMethodExit
     public static void exit(@Return Holder outcome, @This Holder fiber) {
-      Results.leaveIn(outcome);
-      Fiber.of(fiber).end = (Completion) outcome.causelineHeld();
+      Fiber.of(fiber).finish();
+      outcome.causelineHold(Fiber.of(fiber).end);
     }
   }
 
@@ -163,12 +169,23 @@ public final class CatsHooks {
     }
   }
 
-  /** For a fiber that has ended, it returns an effect that does nothing. */
+  /**
+   * For a fiber that has ended, it returns the constant {@code IO.unit}. An equal effect takes its
+   * place, so that whoever runs that comes after the fiber, and not whoever has asked for it.
+   */
   @Hook(in = FIBER, method = "cancel")
   public static final class CancelEnded {
-    @OnMethodExit
-    public static void exit(@This Holder fiber) {
-      Results.take(Fiber.of(fiber).end);
+    @OnMethodExit(replacesResult = true)
+    public static @Nullable Object exit(@This Holder fiber, @Return Object effect)
+        throws ReflectiveOperationException {
+      Completion end = Fiber.of(fiber).end;
+      if (end == null || !(effect instanceof Holder)) {
+        return null;
+      }
+      Object unit = Reflect.call(effect, "value");
+      Holder own = (Holder) effect.getClass().getConstructor(Object.class).newInstance(unit);
+      own.causelineHold(end);
+      return own;
     }
   }
 
@@ -200,7 +217,10 @@ public final class CatsHooks {
   public static final class ReadValue {
     @OnMethodEnter
     public static void enter(@This Holder value) {
-      Results.takeFrom(value);
+      if (value.causelineHeld() != null) {
+        Fiber.goOn();
+        Results.takeFrom(value);
+      }
     }
   }
 
@@ -223,8 +243,7 @@ public final class CatsHooks {
     }
   }
 
-  /** Without this hook, a dispatcher's queue is as any other. */
-  @Hook(in = STD + "Dispatcher$$anon$2", method = "*", at = "unsafeOffer", optional = true)
+  @Hook(in = STD + "Dispatcher$$anon$2", method = "*", at = "unsafeOffer", neededWith = NEW_DISPATCHER)
   public static final class GiveToDispatcher {
     @OnMethodEnter
     public static void enter(@Argument(1) Object task, @This Object dispatcher) {
@@ -257,7 +276,10 @@ public final class CatsHooks {
     }
   }
 
-  /** The bodies of the effects that take from the queues which are built on a {@code Ref}. */
+  /**
+   * The bodies of the effects that take from the queues which are built on a {@code Ref}. Scala 3
+   * names those of a {@code val} after the constructor.
+   */
   @Hook(
       in = {
         STD + "Queue$AbstractQueue",
@@ -265,8 +287,9 @@ public final class CatsHooks {
         STD + "Dequeue$BoundedDequeue",
         STD + "PQueue$PQueueImpl"
       },
-      method = "$anonfun$take*|$anonfun$tryTake*|$anonfun$_take*|$anonfun$_tryTake*",
-      optional = true)
+      method =
+          "$anonfun$take*|$anonfun$tryTake*|$anonfun$_take*|$anonfun$_tryTake*"
+              + "|$init$$$anonfun*|_take$$anonfun*|_tryTake$$anonfun*")
   public static final class TakeFromRef {
     @OnMethodEnter
     public static void enter() {
@@ -274,11 +297,8 @@ public final class CatsHooks {
     }
   }
 
-  /** These count in a {@code Ref}, so a waiter is woken by the last to come, or by nobody. */
-  @Hook(
-      in = {STD + "CountDownLatch$ConcurrentCountDownLatch", STD + "CyclicBarrier$$anon$2"},
-      method = "$anonfun$await*",
-      optional = true)
+  /** It counts in a {@code Ref}, so a waiter is woken by the last to come, or by nobody. */
+  @Hook(in = LATCH, method = "$anonfun$await*|await$$anonfun*")
   public static final class AwaitCount {
     @OnMethodEnter
     public static void enter() {
@@ -286,8 +306,51 @@ public final class CatsHooks {
     }
   }
 
+  /** The count is not yet down, so the past can grow until the waiter goes on. */
+  @Hook(in = LATCH, method = "$anonfun$await*|await$$anonfun*", at = "Deferred.get")
+  public static final class AwaitLastOfCount {
+    @OnMethodEnter
+    public static void enter() {
+      Fiber waiter = Fiber.running();
+      if (waiter != null) {
+        waiter.awaitsCount = true;
+      }
+    }
+  }
+
+  /** The last to come begins the next round, and then wakes the others with its unknown past. */
+  @Hook(in = STD + "CyclicBarrier$State$1", method = Hook.CONSTRUCTOR)
+  public static final class PassBarrier {
+    @OnMethodExit
+    public static void exit(@Argument(1) long round) {
+      if (round != 0) {
+        Results.take(Completion.UNKNOWN);
+      }
+    }
+  }
+
+  /** The end of a {@code Supervisor} or a {@code Dispatcher} waits for those that are still listed. */
+  @Hook(in = SUPERVISED, method = "*", at = "ConcurrentHashMap.remove")
+  public static final class LeaveSupervisor {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object fibers) {
+      Group.of(fibers).leave();
+    }
+  }
+
+  @Hook(in = SUPERVISED, method = "*", at = LISTING, neededWith = "!" + Signs.CATS_FOR_SCALA_3)
+  public static class ListSupervised {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object fibers) {
+      Group.of(fibers).joinBeforeNextRecord();
+    }
+  }
+
+  @Hook(in = STD + "Supervisor$", method = "*", at = LISTING, neededWith = Signs.CATS_FOR_SCALA_3)
+  public static final class ListSupervisedOfScala3 extends ListSupervised {}
+
   /** Before 3.5.4, a dispatcher's worker takes a list of effects out of a variable. */
-  @Hook(in = STD + "Dispatcher$", method = "*", at = "getAndSet", optional = true)
+  @Hook(in = STD + "Dispatcher$", method = "*", at = "getAndSet", neededWith = "!" + NEW_DISPATCHER)
   public static final class TakeFromList {
     @OnMethodExit
     public static void exit(@Return @Nullable Object taken) {

@@ -33,6 +33,15 @@ public final class Fiber {
   /** Its past at its end. */
   volatile @Nullable Completion end;
 
+  /** Whether it is about to wait for a count, whose last member alone will wake it. */
+  volatile boolean awaitsCount;
+
+  /** Its own children, if it has had any. It cannot end before they have. */
+  private @Nullable Group children;
+
+  /** Its parent's children. */
+  private volatile @Nullable Group siblings;
+
   /** One stretch of a fiber on a thread. */
   public static final class Run {
     private final Fiber fiber;
@@ -88,6 +97,44 @@ public final class Fiber {
     } finally {
       Continuation.end(run.frame);
     }
+  }
+
+  /** Notes that it is this child's parent from now on. Only its own runs call this. */
+  void adopt(Fiber child) {
+    Group own = children == null ? new Group() : children;
+    children = own;
+    child.siblings = own;
+    own.add(child, child.end);
+  }
+
+  /** Notes that it ends, in its last run. */
+  void finish() {
+    if (children != null) {
+      children.join();
+      children = null;
+    }
+    end = Results.ownPast();
+    Group others = siblings;
+    if (others != null) {
+      siblings = null;
+      others.add(this, end);
+    }
+  }
+
+  /** Notes that the running fiber has got a result without having been suspended. */
+  static void goOn() {
+    Fiber fiber = running();
+    if (fiber != null && fiber.awaitsCount) {
+      fiber.awaitsCount = false;
+      Results.take(Completion.UNKNOWN);
+    }
+  }
+
+  /** Notes that the running code, which is not this fiber, has scheduled its next run. */
+  void wake() {
+    Completion waker = Results.ownPast();
+    wokenBy = awaitsCount ? Completion.both(Completion.unknownNow(), waker) : waker;
+    awaitsCount = false;
   }
 
   /** Notes that another thread may take it up from now on. False unless it is running here. */

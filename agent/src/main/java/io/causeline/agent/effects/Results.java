@@ -1,5 +1,7 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.core.Outcomes;
+import java.util.Objects;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
@@ -19,7 +21,7 @@ final class Results {
   }
 
   static void leaveIn(Holder result) {
-    result.causelineHold(ownPast());
+    result.causelineHold(Objects.requireNonNullElse(ownPast(), Outcomes.NO_PAST));
   }
 
   static void takeFrom(Holder result) {

@@ -1,5 +1,7 @@
 package io.causeline.agent.effects;
 
+import java.util.concurrent.atomic.AtomicReference;
+import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -16,6 +18,9 @@ public final class ZioHooks {
   private static final String RESUME = "zio.internal.FiberMessage$Resume";
   private static final String INTERRUPT = "zio.internal.FiberMessage$InterruptSignal";
   private static final String DONE = "zio.Promise$internal$Done";
+  private static final String TRACKER = "zio.Supervisor$unsafe$$anon$2";
+  private static final String SCOPE = "zio.Scope$ReleaseMap";
+  private static final String OLD_STATE = "zio.Scope$Running";
   private static final String ONE_SHOT = "zio.internal.OneShot";
 
   private ZioHooks() {}
@@ -68,11 +73,90 @@ public final class ZioHooks {
   public static final class EndZioFiber {
     @OnMethodEnter
     public static void enter(@This Holder fiber) {
-      Fiber.of(fiber).end = Results.ownPast();
+      Fiber.of(fiber).finish();
     }
   }
 
-  /** Those that are left out only keep the library's lists short. */
+  /** A parent asks this of each new child, and of itself. */
+  @Hook(in = FIBER, method = "addChild*", at = "isAlive")
+  public static final class AdoptChild {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object child, @This Holder parent) {
+      if (child != parent && child instanceof Holder held) {
+        Fiber.of(parent).adopt(Fiber.of(held));
+      }
+    }
+  }
+
+  /** {@code awaitAllChildren} and its like take the children from a supervisor. */
+  @Hook(in = TRACKER, method = "*", at = "Set.remove")
+  public static final class LeaveTracker {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object fibers) {
+      Group.of(fibers).leave();
+    }
+  }
+
+  @Hook(in = TRACKER, method = "*", at = "Set.toArray")
+  public static final class ListTracked {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object fibers) {
+      Group.of(fibers).join();
+    }
+  }
+
+  /**
+   * A scope's end follows all who have added a finalizer, or have run one and taken it out. A fiber
+   * of {@code forkScoped} does the latter as it ends.
+   */
+  @Hook(in = SCOPE, method = "*modify*", at = "compareAndSet", neededWith = "!" + OLD_STATE)
+  public static final class ChangeScope {
+    @OnMethodEnter
+    public static void enter(
+        @Argument(0) Object scope, @Argument(1) Object state, @Argument(2) Object next) {
+      if (next.getClass().getName().endsWith("$Exited")) {
+        Group.of(scope).join();
+      }
+      if (next != state) {
+        Group.of(scope).leave();
+      }
+    }
+  }
+
+  /** Earlier releases keep that state in a {@code Ref}. They make each effect just as it is run. */
+  @Hook(
+      in = {SCOPE + "$unsafe$$anon$3", SCOPE + "$unsafe$$anon$7"},
+      method = {"addIfOpen", "release", "releaseAll"})
+  public static final class ChangeOldScope {
+    @OnMethodEnter
+    public static void enter(@This Object scope, @MethodName String method) {
+      Group.of(scope).leave();
+      if (method.equals("releaseAll")) {
+        Group.of(scope).joinBeforeNextRecord();
+      }
+    }
+  }
+
+  /** Either call is made on the promise's state. Only the application's looks come this way. */
+  @Hook(
+      in = "zio.Promise",
+      method = "$anonfun$isDone*|isDone$$anonfun*",
+      at = "AtomicReference.get|isDone")
+  public static final class LookAtPromise {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object state, @Return Object answer) {
+      Object found = answer.equals(true) ? stateOf(state) : answer;
+      if (found instanceof Holder done) {
+        Results.takeFrom(done);
+      }
+    }
+
+    private static @Nullable Object stateOf(Object api) {
+      return api instanceof AtomicReference<?> state ? state.get() : null;
+    }
+  }
+
+  /** Those that are left out keep lists of fibers short. A {@link Group} stands in for them. */
   @Hook(
       in = FIBER,
       method = {"*", "!_exitValue", "!isAlive", "!isDone", "!removeObserver"},
@@ -87,9 +171,10 @@ public final class ZioHooks {
     }
   }
 
+  /** Its {@code poll} calls the fiber's own getter, unless the compiler has inlined that. */
   @Hook(
       in = FIBER + "$$anon$1",
-      method = {"addObserver", "poll"},
+      method = {"addObserver", "poll?"},
       at = "_exitValue",
       neededWith = "zio.Queue$QueueImpl")
   public static final class ReadExitUnsafely extends ReadExit {}

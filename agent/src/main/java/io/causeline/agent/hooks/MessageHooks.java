@@ -239,8 +239,7 @@ public final class MessageHooks {
         "persistence.fsm.PersistentFSMBase$$anonfun$org$apache$pekko$persistence$fsm$PersistentFSMBase$$handleEventDefault$1",
         "persistence.fsm.PersistentFSMBase$$anonfun$akka$persistence$fsm$PersistentFSMBase$$handleEventDefault$1"
       },
-      method = "applyOrElse",
-      optional = true)
+      method = "applyOrElse")
   public static final class NoStateFits {
     @OnMethodEnter
     public static void enter(@Argument(0) Object event) {

@@ -264,8 +264,7 @@ public final class PersistenceHooks {
    */
   @Hook(
       in = EVENTS + "Running$HandlingCommands",
-      method = "handleExternalReplicatedEventPersist",
-      optional = true)
+      method = "handleExternalReplicatedEventPersist", neededWith = "persistence.typed.ReplicaId")
   public static final class WritingReplicated {
     @OnMethodEnter
     public static void enter(@Argument(1) Object replicated) {

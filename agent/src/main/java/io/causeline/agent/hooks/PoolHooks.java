@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Pools;
@@ -32,6 +33,8 @@ public final class PoolHooks {
 
   /** A class up to JDK 24, and then an interface with no code. */
   private static final String OLD_SCOPE = "java.util.concurrent.StructuredTaskScope";
+
+  private static final String HAS_OLD_SCOPE = "!" + Signs.FROM_JDK + 25;
 
   private static final String TIMER_QUEUE = "java.util.TaskQueue";
 
@@ -177,7 +180,7 @@ public final class PoolHooks {
   }
 
   /** The other pools close by way of the methods above. The common pool does nothing. */
-  @Hook(in = FORK_POOL, method = "close", optional = true)
+  @Hook(in = FORK_POOL, method = "close", neededWith = Signs.FROM_JDK + 19)
   public static final class Close {
     @OnMethodEnter
     public static Pools.@Nullable Work enter(@This Object pool) {
@@ -263,7 +266,7 @@ public final class PoolHooks {
   }
 
   /** A subtask that shuts its scope down ends the owner's wait before its own end. */
-  @Hook(in = OLD_SCOPE, method = "implShutdown", optional = true)
+  @Hook(in = OLD_SCOPE, method = "implShutdown", neededWith = HAS_OLD_SCOPE)
   public static final class ShutOldScope {
     @OnMethodEnter
     public static void enter(@This Object scope) {
@@ -273,8 +276,7 @@ public final class PoolHooks {
 
   @Hook(
       in = OLD_SCOPE,
-      method = {"implJoin", "close"},
-      optional = true)
+      method = {"implJoin", "close"}, neededWith = HAS_OLD_SCOPE)
   public static final class JoinOldScope {
     @OnMethodExit
     public static void exit(@This Object scope) {

@@ -35,7 +35,7 @@ public final class QueryHooks {
     }
   }
 
-  @Hook(in = "persistence.PersistentImpl", method = "timestamp", optional = true)
+  @Hook(in = "persistence.PersistentImpl", method = "timestamp")
   public static final class LookAtEvent {
     @OnMethodExit
     public static void exit(

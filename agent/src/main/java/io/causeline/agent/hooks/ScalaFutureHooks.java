@@ -100,7 +100,7 @@ public final class ScalaFutureHooks {
   }
 
   /** The result follows both futures, though only the later one's callback completes it. */
-  @Hook(in = PROMISE, method = "zipWith", optional = true)
+  @Hook(in = PROMISE, method = "zipWith?")
   public static final class Zip {
     @OnMethodEnter
     public static void enter(

@@ -34,7 +34,7 @@ public final class SignalHooks {
   }
 
   /** A classic actor's recovery hands this function {@code SnapshotOffer} and its like. */
-  @Hook(in = "persistence.Eventsourced$$anon$2$$anonfun$1", method = "applyOrElse", optional = true)
+  @Hook(in = "persistence.Eventsourced$$anon$2$$anonfun$1", method = "applyOrElse")
   public static final class ClassicRecovery {
     @OnMethodEnter
     public static void enter(@Argument(0) @Nullable Object message) {

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.BareRuns;
@@ -189,7 +190,7 @@ public final class TaskHooks {
   }
 
   /** From JDK 19, most ways to submit a task end here instead. */
-  @Hook(in = FORK_POOL, method = "poolSubmit", arity = 2, optional = true)
+  @Hook(in = FORK_POOL, method = "poolSubmit", arity = 2, neededWith = Signs.FROM_JDK + 19)
   public static final class PoolSubmit {
     @OnMethodEnter
     public static void enter(@This Object pool, @Argument(1) @Nullable Object task) {

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.core.Promises;
@@ -153,7 +154,7 @@ public final class WaitHooks {
   @Hook(
       in = {STAGE, TASK, FORKED},
       method = "state",
-      neededWith = "java.util.concurrent.Future$State")
+      neededWith = Signs.FROM_JDK + 19)
   public static final class LookAtState {
     @OnMethodExit
     public static void exit(@This Object future, @Return Enum<?> state) {

@@ -105,8 +105,7 @@ public final class HttpHooks {
    */
   @Hook(
       in = "http.scaladsl.server.Route$",
-      method = "$anonfun$createAsyncHandler$1",
-      optional = true)
+      method = "$anonfun$createAsyncHandler$1")
   public static final class Route extends Handles {
     @OnMethodEnter
     public static @Nullable RequestHandling enter(@AllArguments Object[] arguments)

@@ -212,18 +212,25 @@ public final class KafkaHooks {
     }
   }
 
-  /** Each release has it in one of the first three. */
   @Hook(
-      in = {
-        CONSUMING + "internals.Fetcher",
-        CONSUMING + "internals.AbstractFetch",
-        CONSUMING + "internals.FetchCollector",
-        CONSUMING + "internals.ShareFetchCollector"
-      },
-      method = {"fetchRecords", "collect"},
-      optional = true,
+      in = CONSUMING + "internals.Fetcher",
+      method = "fetchRecords",
+      neededWith = "!" + CONSUMING + "internals.AbstractFetch",
       library = KAFKA)
-  public static final class Fetch {
+  public static final class FetchBefore35 extends Fetch {}
+
+  @Hook(
+      in = CONSUMING + "internals.AbstractFetch",
+      method = "fetchRecords",
+      neededWith = "!" + CONSUMING + "internals.FetchCollector",
+      library = KAFKA)
+  public static final class FetchIn35 extends Fetch {}
+
+  @Hook(
+      in = {CONSUMING + "internals.FetchCollector", CONSUMING + "internals.ShareFetchCollector"},
+      method = "fetchRecords|collect",
+      library = KAFKA)
+  public static class Fetch {
     @OnMethodEnter
     public static void enter(@FieldValue("metadata") Object metadata) {
       KafkaPoll.fetch(metadata);
@@ -259,13 +266,19 @@ public final class KafkaHooks {
     }
   }
 
-  /** Each release has it in one of the first two. The raw record is its last argument. */
   @Hook(
-      in = {CONSUMING + "internals.Fetcher", FETCHED, CONSUMING + "internals.ShareCompletedFetch"},
+      in = CONSUMING + "internals.Fetcher",
       method = "parseRecord",
-      optional = true,
+      neededWith = "!" + FETCHED,
       library = KAFKA)
-  public static final class ParseRecord {
+  public static final class ParseRecordBefore35 extends ParseRecord {}
+
+  /** The raw record is its last argument. */
+  @Hook(
+      in = {FETCHED, CONSUMING + "internals.ShareCompletedFetch"},
+      method = "parseRecord",
+      library = KAFKA)
+  public static class ParseRecord {
     @OnMethodEnter
     public static @Nullable KafkaParse enter(@AllArguments Object[] arguments) {
       return KafkaParse.begin(arguments);
@@ -359,7 +372,6 @@ public final class KafkaHooks {
   @Hook(
       in = "kafka.internal.TransactionalProducerStageLogic",
       method = "produceFirstMessage",
-      optional = true,
       library = KAFKA)
   public static final class ProduceFirst {
     @OnMethodEnter

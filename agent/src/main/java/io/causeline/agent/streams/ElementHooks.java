@@ -1,5 +1,6 @@
 package io.causeline.agent.streams;
 
+import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.fetched.Queries;
@@ -232,7 +233,7 @@ public final class ElementHooks {
   }
 
   /** The body of the function that takes an inlet's elements and its end. It is static. */
-  @Hook(in = SUB_INLET, method = "$anonfun$_sink$1", optional = true)
+  @Hook(in = SUB_INLET, method = "$anonfun$_sink$1", neededWith = "!" + Signs.SCALA_3)
   public static final class LeaveSubstream {
     @OnMethodEnter
     public static void enter(@Argument(0) StreamPart inlet) {
@@ -245,7 +246,7 @@ public final class ElementHooks {
   }
 
   /** In Scala 3 that body is not static. */
-  @Hook(in = SUB_INLET, method = "$anonfun$2", optional = true)
+  @Hook(in = SUB_INLET, method = "$anonfun$2", neededWith = Signs.SCALA_3)
   public static final class LeaveSubstreamOfScala3 {
     @OnMethodEnter
     public static void enter(@This StreamPart inlet) {

@@ -1,5 +1,6 @@
 package io.causeline.agent.streams;
 
+import io.causeline.agent.weave.Signs;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
@@ -171,7 +172,7 @@ public final class StreamHooks {
   }
 
   /** The body of a function, which is static. */
-  @Hook(in = MERGE, method = "drainingCallback$1", arity = 2, optional = true)
+  @Hook(in = MERGE, method = "drainingCallback$1", arity = 2, neededWith = "stream.scaladsl.MergeHub$DrainingControl !" + Signs.SCALA_3)
   public static final class Drain {
     @OnMethodEnter
     public static void enter(@Argument(0) Carrier hub) {
@@ -180,7 +181,7 @@ public final class StreamHooks {
   }
 
   /** Scala 3 calls that body {@code $init$$$anonfun$3}, and it is not static. */
-  @Hook(in = MERGE, method = "anonfun$3", arity = 1, optional = true)
+  @Hook(in = MERGE, method = "anonfun$3", arity = 1, neededWith = Signs.SCALA_3)
   public static final class DrainOfScala3 {
     @OnMethodEnter
     public static void enter(@This Carrier hub) {

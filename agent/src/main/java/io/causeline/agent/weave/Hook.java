@@ -22,7 +22,7 @@ public @interface Hook {
    * <ul>
    *   <li>{@code one|other} needs either;
    *   <li>{@code Ending#name} is needed only in the classes whose names end so;
-   *   <li>{@code name?} exists only in some supported releases;
+   *   <li>{@code name?} is a way in that only some releases have, so that the others miss nothing;
    *   <li>{@code *} stands for any part of a name, prefix included, but for no constructor;
    *   <li>{@code !name} is left out.
    * </ul>
@@ -47,10 +47,10 @@ public @interface Hook {
    */
   String at() default "";
 
-  /** Whether a listed class may lack the method. Otherwise the node is blind if one does. */
-  boolean optional() default false;
-
-  /** A class that only those releases have in which the methods must exist. */
+  /**
+   * The {@link Signs} of those releases in which the methods must exist, if not all have them. A
+   * class that lacks one where it is needed makes the node a gap.
+   */
   String neededWith() default "";
 
   /** The library that is distrusted if this cannot be woven, where the class does not tell. */

@@ -51,7 +51,7 @@ final class Release {
     if (target.artifact != Artifact.JDK) {
       try (InputStream file = loader.getResourceAsStream(fileOf(root, name))) {
         if (file != null) {
-          return target.tryOut(loader, file.readAllBytes(), holds);
+          return target.tryOut(loader, file.readAllBytes(), signs -> Signs.hold(signs, holds));
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -86,6 +86,8 @@ final class Release {
   private static String fileOf(String root, String name) {
     if (name.equals(Signs.SCALA_3)) {
       return root.replace('.', '/') + "actor/ActorSystem.tasty";
+    } else if (name.equals(Signs.CATS_FOR_SCALA_3)) {
+      return "cats/effect/std/Supervisor.tasty";
     }
     return (Framework.isOutside(name) ? name : root + name).replace('.', '/') + ".class";
   }

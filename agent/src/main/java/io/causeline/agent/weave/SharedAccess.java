@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import org.objectweb.asm.tree.AbstractInsnNode;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,14 @@ enum SharedAccess {
     boolean awaits =
         AWAITS.matcher(call.name).matches() || (isJdks && call.name.matches("take|acquire.*"));
     return awaits ? AWAIT : null;
+  }
+
+  /** Whether this instruction can make its thread wait for another's result. */
+  static boolean blocks(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        && (of(call) == AWAIT
+            || (call.owner.equals("java/lang/Object") && call.name.equals("wait"))
+            || (call.owner.endsWith("/LockSupport") && call.name.startsWith("park")));
   }
 
   /** Whether the state is the call's first argument, and not its receiver. */

@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +38,9 @@ final class SharedAccesses {
   private boolean isState;
 
   private boolean changed;
+
+  /** Whether the method in hand can block. All that it reads is then what it has waited for. */
+  private boolean blocks;
 
   private SharedAccesses(byte[] classFile, boolean signalsDirectly) {
     this.signalsDirectly = signalsDirectly;
@@ -99,6 +103,7 @@ final class SharedAccesses {
   private void showAccesses(MethodNode method) {
     int spare = method.maxLocals;
     int size = method.instructions.size();
+    blocks = Stream.of(method.instructions.toArray()).anyMatch(SharedAccess::blocks);
     // A constructor may pass its object to nobody before it has called its parent's.
     boolean isMade = !method.name.equals(Hook.CONSTRUCTOR);
     ArrayDeque<TypeInsnNode> unmade = new ArrayDeque<>();
@@ -179,7 +184,7 @@ final class SharedAccesses {
   }
 
   /** The operands wait in spare variables, which no stack map frame needs to know. */
-  private static void surround(
+  private void surround(
       MethodNode method,
       AbstractInsnNode step,
       SharedAccess access,
@@ -206,7 +211,8 @@ final class SharedAccesses {
     before.add(reload);
     method.instructions.insertBefore(step, before);
     if (access.after != null) {
-      method.instructions.insert(step, call(access.after, new VarInsnNode(Opcodes.ALOAD, state)));
+      String after = blocks ? "awaited" : access.after;
+      method.instructions.insert(step, call(after, new VarInsnNode(Opcodes.ALOAD, state)));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.causeline.agent.weave;
 
+import java.util.List;
+import io.causeline.recorder.misc.Unsafe;
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Visit;
 import io.causeline.agent.trace.core.Doubts;
@@ -21,7 +24,8 @@ public final class SharedState {
   /** For the objects that have no room for a note, such as the JDK's. */
   private static final IdentityTable<Object> OTHERS = new IdentityTable<>();
 
-  private static final Object FIRST_WRITE = new Object();
+  /** Where each class has the field that its {@link Shared} methods use. */
+  private static final ClassFacts<Long> PLACES = ClassFacts.from(SharedState::placeOf);
 
   private SharedState() {}
 
@@ -95,11 +99,23 @@ public final class SharedState {
     if (!(state instanceof Shared shared)) {
       return (Writes) Objects.requireNonNull(OTHERS.update(state, SharedState::asWrites));
     }
-    synchronized (FIRST_WRITE) {
-      Writes writes = asWrites(shared.causelineWrites());
-      shared.causelineWrites(writes);
-      return writes;
+    long place = PLACES.get(state.getClass());
+    while (true) {
+      Object note = shared.causelineWrites();
+      Writes writes = asWrites(note);
+      if (writes == note || Unsafe.getUnsafe().compareAndSetReference(state, place, note, writes)) {
+        return writes;
+      }
     }
+  }
+
+  /** A subclass that has been given the field too uses its own. */
+  private static long placeOf(Class<?> type) {
+    Class<?> owner = type;
+    while (!List.of(owner.getInterfaces()).contains(Shared.class)) {
+      owner = owner.getSuperclass();
+    }
+    return Unsafe.getUnsafe().objectFieldOffset(owner, "causelineWrites");
   }
 
   private static Writes asWrites(@Nullable Object note) {

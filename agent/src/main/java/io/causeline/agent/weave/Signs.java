@@ -15,9 +15,14 @@ import java.util.function.Predicate;
  * must be there if all of those are, and none of those that follow a "!". Names are written as in
  * {@link Hook#in}.
  */
-final class Signs {
+public final class Signs {
   /** Holds if the framework was built with Scala 3, which numbers anonymous classes its own way. */
-  static final String SCALA_3 = "(Scala3)";
+  public static final String SCALA_3 = "(Scala3)";
+
+  public static final String CATS_FOR_SCALA_3 = "(CatsForScala3)";
+
+  /** With a number after it, this holds from that release of the JDK on. Only its hooks use it. */
+  public static final String FROM_JDK = "JDK";
 
   /** Never holds. Some other entry covers the absence of such a class. */
   private static final String NEVER = "(never)";
@@ -142,6 +147,10 @@ final class Signs {
               entry("zio.internal.FiberRuntime$$anon", "zio.Queue$QueueImpl"),
               entry("zio.Queue$$anon", "zio.Unsafe !zio.Queue$QueueImpl"),
               entry("zio.Queue$QueueImpl", NEVER),
+              entry("zio.Scope$ReleaseMap$unsafe", NEVER),
+              entry(
+                  "zio.Scope$ReleaseMap$unsafe$$anon$3",
+                  "zio.Scope$Running !zio.Scope$ReleaseMap$unsafe$$anon$7"),
               entry("reactor.", "reactor.core.publisher.Flux"),
               entry("kotlin.", "kotlin.coroutines.Continuation"),
               entry("kotlinx.", "kotlinx.coroutines.Job"),
@@ -202,7 +211,21 @@ final class Signs {
   }
 
   static boolean isNeeded(String name, Predicate<String> holds) {
-    return of(name).stream()
-        .allMatch(sign -> sign.startsWith("!") ? !holds.test(sign.substring(1)) : holds.test(sign));
+    return hold(String.join(" ", of(name)), holds);
+  }
+
+  /** Whether all of these signs hold. They have spaces between them. */
+  static boolean hold(String signs, Predicate<String> holds) {
+    for (String sign : signs.split(" ", -1)) {
+      if (sign.startsWith("!") ? holds.test(sign.substring(1)) : !holds.test(sign)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static boolean holdOfJdk(String signs) {
+    int release = Runtime.version().feature();
+    return hold(signs, sign -> release >= Integer.parseInt(sign.substring(FROM_JDK.length())));
   }
 }

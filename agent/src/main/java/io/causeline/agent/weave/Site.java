@@ -53,8 +53,7 @@ public final class Site {
   List<String> missing(String className, Set<String> hooked, Predicate<String> has) {
     List<String> missing = new ArrayList<>();
     for (MethodEntry entry : entries) {
-      if (!hook.optional()
-          && entry.isMissing(className, hooked)
+      if (entry.isMissing(className, hooked)
           && (hook.neededWith().isEmpty() || has.test(hook.neededWith()))) {
         String inside = hook.at().isEmpty() ? "" : " that uses " + hook.at();
         missing.add(String.join(" or ", entry.names()) + inside);

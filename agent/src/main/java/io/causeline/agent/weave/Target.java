@@ -49,7 +49,7 @@ final class Target {
    * Owns up to whatever is missing.
    *
    * @param isLoaded whether it is too late for fields
-   * @param has whether the class of a {@link Hook#neededWith} is there
+   * @param has whether the signs of a {@link Hook#neededWith} hold
    */
   Attempt weave(
       @Nullable ClassLoader loader, byte[] bytes, boolean isLoaded, Predicate<String> has) {

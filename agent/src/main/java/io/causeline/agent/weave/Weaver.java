@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import java.util.function.Predicate;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.code.Libraries;
@@ -173,7 +174,9 @@ public final class Weaver extends Transformer {
 
   private static byte @Nullable [] weaveWhole(
       @Nullable ClassLoader loader, Target target, byte[] bytes, boolean isLoaded) {
-    Target.Attempt attempt = target.weave(loader, bytes, isLoaded, sign -> false);
+    // The signs of any other artifact have been checked on its trial.
+    Predicate<String> holds = signs -> target.artifact == Artifact.JDK && Signs.holdOfJdk(signs);
+    Target.Attempt attempt = target.weave(loader, bytes, isLoaded, holds);
     return attempt.fits() ? attempt.woven() : null;
   }
 

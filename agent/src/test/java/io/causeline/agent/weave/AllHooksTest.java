@@ -34,7 +34,8 @@ class AllHooksTest {
                     .allMatch(MAY_GET_STAND_INS::contains))
         .map(Site::name)
         // The first hands its list to the JDK's view. The second waits on the response's future.
-        .containsExactlyInAnyOrder("ListPartition", "ServeOnNetty");
+        // The third gives an equal effect of the library's own class, in place of a constant one.
+        .containsExactlyInAnyOrder("ListPartition", "ServeOnNetty", "CancelEnded");
   }
 
   /** The application's own executor can open what a dispatcher gives it. */
@@ -70,7 +71,7 @@ class AllHooksTest {
   void theHooksThatOnlySomeReleasesNeedFitTheBuildsAsListed() throws IOException {
     Set<String> idle = new TreeSet<>();
     for (Site site : AllHooks.list()) {
-      if (site.hook().optional() || !site.hook().neededWith().isEmpty()) {
+      if (!site.hook().neededWith().isEmpty()) {
         List<Boolean> woven = new ArrayList<>();
         for (String type : site.hook().in()) {
           for (String name : Framework.qualify(type)) {
@@ -94,9 +95,13 @@ class AllHooksTest {
         .containsExactly(
             "DrainOfScala3",
             "EndAfterBatches",
+            "FetchBefore35",
+            "FetchIn35",
             "JoinBatch",
             "LeaveBatch",
             "LeaveSubstreamOfScala3",
+            "ListSupervisedOfScala3",
+            "ParseRecordBefore35",
             "TakeFromList");
   }
 

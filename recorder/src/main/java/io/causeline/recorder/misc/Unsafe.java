@@ -31,6 +31,10 @@ public final class Unsafe {
           "copyMemory", void.class, Object.class, long.class, Object.class, long.class, long.class);
   private static final MethodHandle SWAP =
       find("compareAndSetLong", boolean.class, Object.class, long.class, long.class, long.class);
+  private static final MethodHandle NAMED_OFFSET =
+      find("objectFieldOffset", long.class, Class.class, String.class);
+  private static final MethodHandle SWAP_REFERENCE =
+      find("compareAndSetReference", boolean.class, Object.class, long.class, Object.class, Object.class);
 
   private Unsafe() {}
 
@@ -41,6 +45,23 @@ public final class Unsafe {
   public long objectFieldOffset(Field field) {
     try {
       return (long) OFFSET.invokeExact(field);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public long objectFieldOffset(Class<?> type, String field) {
+    try {
+      return (long) NAMED_OFFSET.invokeExact(type, field);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public boolean compareAndSetReference(
+      Object base, long offset, @Nullable Object expected, Object value) {
+    try {
+      return (boolean) SWAP_REFERENCE.invokeExact(base, offset, expected, value);
     } catch (Throwable e) {
       throw (Error) e;
     }

@@ -28,7 +28,12 @@ public final class Pools {
 
     /** Notes that a frame is ending. */
     public void add(Frame frame) {
-      for (Completion c = full ? null : frame.pastSoFar(); c != null; c = c.also) {
+      add(full ? null : frame.pastSoFar());
+    }
+
+    /** Notes the past of something that has ended. */
+    public void add(@Nullable Completion past) {
+      for (Completion c = past; c != null; c = c.also) {
         if (c.hasPast()) {
           add(c.record, c.tick);
         }
@@ -44,10 +49,19 @@ public final class Pools {
 
     /** Notes that the running code has waited for all that has ended. */
     public void awaited() {
+      receiveAll(false);
+    }
+
+    /** The same for a wait that all this also causes. */
+    public void joined() {
+      receiveAll(true);
+    }
+
+    private void receiveAll(boolean causes) {
       Frame frame = Frames.current().top();
       for (Completion send = frame.isRecorded() ? fold() : null; send != null; send = send.also) {
-        if (Waits.isNews(frame, send.record, send.tick, false)) {
-          Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
+        if (Waits.isNews(frame, send.record, send.tick, causes)) {
+          Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", causes);
         }
       }
     }

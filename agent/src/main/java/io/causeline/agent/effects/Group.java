@@ -1,0 +1,60 @@
+package io.causeline.agent.effects;
+
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.IdentityTable;
+/**
+ * Fibers that are waited for together, such as a parent's children. A library forgets each one that
+ * ends, and waits only for the rest. This keeps the past of those that it has forgotten.
+ */
+final class Group {
+  /** By the library's own collection of the members. */
+  private static final IdentityTable<Group> BY_MEMBERS = new IdentityTable<>();
+
+  private static final Object SEVERAL = new Object();
+
+  private final Pools.Work ended = new Pools.Work();
+
+  /** The only fiber that has left anything here, or {@link #SEVERAL}. */
+  private final AtomicReference<@Nullable Object> leaver = new AtomicReference<>();
+
+  static Group of(Object members) {
+    Group known = BY_MEMBERS.get(members);
+    return known != null
+        ? known
+        : Objects.requireNonNull(BY_MEMBERS.update(members, old -> old == null ? new Group() : old));
+  }
+
+  /** Puts whoever waits for the group after the running code. */
+  void leave() {
+    add(Fiber.running(), Results.ownPast());
+  }
+
+  void add(@Nullable Fiber member, @Nullable Completion past) {
+    if (past != null) {
+      leaver.updateAndGet(old -> member != null && (old == null || old == member) ? member : SEVERAL);
+      ended.add(past);
+    }
+  }
+
+  /** Notes that the running code has found the members that have left gone. */
+  void join() {
+    Object left = leaver.get();
+    if (left != null && left != Fiber.running()) {
+      ended.joined();
+    }
+  }
+
+  /** The same, if it is about to look: more may leave until then. */
+  void joinBeforeNextRecord() {
+    Frame frame = Frames.current().top();
+    if (frame.isRecorded()) {
+      frame.beforeNextRecord(this::join);
+    }
+  }
+}

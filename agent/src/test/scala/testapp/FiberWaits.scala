@@ -1,0 +1,54 @@
+package testapp
+
+import java.util.concurrent.Semaphore
+import scala.util.Random
+
+/**
+ * Waits are never races. A program is a tree of a library's ways to wait for some parts, whose leaves send notes. Each part ends before
+ * its waiter begins to wait, or after. Either way its note must come before the waiter's, or lie in an unknown past of the waiter's.
+ */
+abstract class FiberWaits[F](shared: Shared, library: String) {
+  /**
+   * @param build starts the parts, runs the other effect, and then waits for all. A part cannot be cancelled
+   * @param isFollowed whether the order must be known
+   */
+  protected class Way(val name: String, val isFollowed: Boolean, val build: (List[F], F) => F)
+
+  protected def way(name: String, isFollowed: Boolean = true)(build: (List[F], F) => F): Way = new Way(name, isFollowed, build)
+
+  protected def ways: Vector[Way]
+  protected def blocking(code: => Any): F
+  protected def sleep(millis: Int): F
+  protected def all(steps: F*): F
+  protected def uncancelable(effect: F): F
+  protected def launch(effect: F): Unit
+
+  private val (leaves, last) = (new Marks(shared), new Marks(shared))
+  private val Parts = 2
+
+  /** The semaphore orders nothing. It keeps a part from being cancelled before it has begun. */
+  private def waiting(way: Way, delays: List[Int], waitersDelay: Int)(part: Int => F): F = {
+    val begun = new Semaphore(0)
+    val parts = delays.zipWithIndex.map { case (delay, at) => uncancelable(all(blocking(begun.release()), sleep(delay), part(at))) }
+    way.build(parts, all(blocking(begun.acquire(parts.size)), sleep(waitersDelay)))
+  }
+
+  private def check(name: String, used: Seq[Way], notes: Int, program: => F): Unit = shared.play(s"$library-$name") {
+    shared.step(launch(all(program, blocking(last.add()))))
+    val after = last.next()
+    List.fill(notes)(leaves.next()).foreach(if (used.forall(_.isFollowed)) Claims.before(_, after) else Claims.mayBeBefore(_, after))
+    if (used.forall(_.isFollowed)) Claims.hasKnownPast(after, true)
+  }
+
+  def playAll(): Unit = {
+    val leaf = blocking(leaves.add())
+    for (way <- ways; (timing, delays, waiters) <- List(("early", List(0, 0), 20), ("late", List(10, 20), 0), ("between", List(0, 30), 15)))
+      check(s"${way.name}-$timing", List(way), Parts, waiting(way, delays, waiters)(_ => leaf))
+    for (seed <- 1 to Integer.getInteger("programs.drawn", 10).intValue) {
+      val random = new Random(seed)
+      val used = Vector.fill(1 + Parts)(ways(random.nextInt(ways.size)))
+      def timed(way: Way)(part: Int => F) = waiting(way, List.fill(Parts)(random.nextInt(3) * 8), random.nextInt(3) * 15)(part)
+      check(used.map(_.name).mkString("", "+", s"-$seed"), used, Parts * Parts, timed(used.last)(at => timed(used(at))(_ => leaf)))
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package testapp
+
+import zio._
+
+final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio") {
+  private type F = Task[Any]
+
+  def blocking(code: => Any): F = ZIO.attemptBlocking(code)
+  def sleep(millis: Int): F = if (millis == 0) ZIO.unit else ZIO.sleep(Duration.fromMillis(millis.toLong))
+  def all(steps: F*): F = steps.reduce((one, next) => one.flatMap(_ => next))
+  def uncancelable(effect: F): F = effect.uninterruptible
+  def launch(effect: F): Unit = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.fork(effect))
+
+  private def each[A](items: List[A])(act: A => F): F = ZIO.foreachDiscard(items)(act)
+  private def forkAll(parts: List[F]) = ZIO.foreach(parts)(_.fork)
+  private def until(look: Task[Boolean]): F = all(sleep(1), look.flatMap(if (_) ZIO.unit else until(look)))
+
+  private def forked(name: String)(await: List[Fiber.Runtime[Throwable, Any]] => F) =
+    way(name)((parts, meanwhile) => forkAll(parts).flatMap(fibers => meanwhile.flatMap(_ => await(fibers))))
+
+  private def parallel(name: String)(join: List[F] => F) = way(name)((parts, meanwhile) => join(parts :+ meanwhile))
+
+  /** The parts are the children of an effect, which does not join them. */
+  private def parent(name: String)(await: F => F) = way(name)((parts, meanwhile) => await(all(forkAll(parts), meanwhile)))
+
+  private def scoped(name: String, make: => UIO[Scope.Closeable])(fork: (F, Scope) => F) = way(name) { (parts, meanwhile) =>
+    make.flatMap(scope => all(each(parts)(fork(_, scope)), meanwhile, scope.close(Exit.unit)))
+  }
+
+  /** Each part signals when it has ended, and the waiter waits once for each. */
+  private def signalled[S](name: String, isFollowed: Boolean, make: => UIO[S])(signal: S => F, await: S => F) =
+    way(name, isFollowed) { (parts, meanwhile) =>
+      ZIO.foreach(parts)(part => make.tap(it => all(part, signal(it)).forkDaemon)).flatMap(signals => all(meanwhile, each(signals)(await)))
+    }
+
+  private def subscribed = Hub.bounded[Int](2).flatMap(hub => Scope.global.extend[Any](hub.subscribe).map(hub -> _))
+
+  val ways: Vector[Way] = Vector(
+    forked("join")(each(_)(_.join)),
+    forked("await")(each(_)(_.await)),
+    forked("interrupt")(each(_)(_.interrupt)),
+    forked("poll")(each(_)(fiber => until(fiber.poll.map(_.isDefined)))),
+    forked("status")(each(_)(fiber => until(fiber.status.map(_.isDone)))),
+    forked("joinAll")(Fiber.joinAll(_)),
+    forked("awaitAll")(Fiber.awaitAll(_)),
+    forked("interruptAll")(Fiber.interruptAll(_)),
+    forked("zipFibers")(fibers => fibers.head.zipWith(fibers.last)((_, _) => ()).join),
+    forked("toFuture")(each(_)(_.toFuture.flatMap(future => ZIO.fromFuture(_ => future)))),
+    parallel("foreachPar")(ZIO.foreachPar(_)(identity)),
+    parallel("foreachParDiscard")(ZIO.foreachParDiscard(_)(identity)),
+    way("foreachParN", isFollowed = false)((parts, meanwhile) => ZIO.foreachPar(parts :+ meanwhile)(_.withParallelismUnbounded).withParallelism(2)),
+    parallel("zipPar")(_.reduce[F](_.zipWithPar(_)((_, _) => ()))),
+    parallel("mergeAllPar")(ZIO.mergeAllPar(_)(0)((sum, _) => sum + 1)),
+    parallel("reduceAllPar")(parts => ZIO.reduceAllPar[Any, Any, Throwable, Any](parts.head, parts.tail)((_, _) => ())),
+    parallel("validatePar")(ZIO.validatePar(_)(identity).mapError(_.head)),
+    parallel("forkAll")(parts => ZIO.forkAll(parts).flatMap(_.join)),
+    way("race")((parts, meanwhile) => parts.foldRight(meanwhile)((part, rest) => all(part, ZIO.never).interruptible.race(rest))),
+    parent("awaitAllChildren")(_.awaitAllChildren),
+    parent("interruptAllChildren")(_.interruptAllChildren),
+    parent("parentsEnd")(_.fork.flatMap(_.join)),
+    parent("grandparentsEnd")(_.zipWithPar(ZIO.unit)((_, _) => ()).fork.flatMap(_.join)),
+    scoped("forkIn", Scope.make)(_.forkIn(_)),
+    scoped("parallelScope", Scope.parallel)(_.forkIn(_)),
+    scoped("innerScope", Scope.make)((part, scope) => scope.fork.flatMap(part.forkIn(_))),
+    signalled("finalizer", isFollowed = true, Scope.make)(_.addFinalizer(ZIO.unit), it => all(until(ZIO.succeed(hasFinalizer(it))), it.close(Exit.unit))),
+    way("memoize")((parts, meanwhile) => ZIO.foreach(parts)(_.memoize.tap(_.forkDaemon)).flatMap(once => all(meanwhile :: once: _*))),
+    signalled("promise", isFollowed = true, Promise.make[Nothing, Int])(_.succeed(1), _.await),
+    signalled("promisePoll", isFollowed = true, Promise.make[Nothing, Int])(_.succeed(1), it => until(it.poll.map(_.isDefined))),
+    signalled("promiseIsDone", isFollowed = true, Promise.make[Nothing, Int])(_.succeed(1), it => until(it.isDone)),
+    signalled("shutdown", isFollowed = true, Queue.bounded[Int](2))(_.shutdown, _.awaitShutdown),
+    signalled("take", isFollowed = false, Queue.bounded[Int](2))(_.offer(1), _.take),
+    signalled("takeN", isFollowed = false, Queue.unbounded[Int])(_.offer(1), _.takeN(1)),
+    signalled("takeAll", isFollowed = false, Queue.sliding[Int](2))(_.offer(1), it => until(it.takeAll.map(_.nonEmpty))),
+    signalled("queuePoll", isFollowed = false, Queue.dropping[Int](2))(_.offer(1), it => until(it.poll.map(_.nonEmpty))),
+    signalled("hub", isFollowed = false, subscribed)(_._1.publish(1), _._2.take),
+    signalled("hubPoll", isFollowed = false, subscribed)(_._1.publish(1), it => until(it._2.poll.map(_.nonEmpty)))).filter(way => way.name != "finalizer" || canCountFinalizers)
+
+  /** Older releases lack this method. */
+  private def canCountFinalizers = classOf[Scope.Closeable].getMethods.exists(_.getName == "size")
+  private def hasFinalizer(scope: Scope.Closeable) = classOf[Scope.Closeable].getMethod("size").invoke(scope) != 0
+}
