@@ -41,4 +41,4 @@ Verdicts that depend on the earlier tasks of an unknown library's one thread, su
 
 **Not seen still.** A library that calls the application from its own queue with no pool between, or from a future's callback. That is among [the assumptions](../../docs/promises.md#assumptions).
 
-**Tests.** `LibrariesIT.strangersStayStrangers` sends six flows, in turn and at once, over each of 29 hops and over routes that it draws from them. No flow may come after another, and each must keep its own past.
+**Tests.** `LibrariesIT.strangersStayStrangers` sends six flows, in turn and at once, over each of its hops and over routes that it draws from them. No flow may come after another, and each must keep its own past.

@@ -1,5 +1,6 @@
 package testlibrary;
 
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,6 +17,12 @@ public final class Workers {
 
   public static Runnable wrap(Runnable work) {
     return () -> work.run();
+  }
+
+  public static void runAll(List<Runnable> steps) {
+    for (Runnable step : steps) {
+      step.run();
+    }
   }
 
   /** A task that gives the handler whatever waits in the queue. */

@@ -15,7 +15,8 @@ import reactor.core.scheduler.Schedulers
 import scala.concurrent.duration.DurationInt
 import scala.concurrent.{ExecutionContext, Future}
 import scala.util.Random
-import testlibrary.Dispatchers
+import testlibrary.web.Filters
+import testlibrary.{Dispatchers, OwnPool}
 import zio.{Runtime, Unsafe, ZIO}
 
 /** Flows that share nothing but a library. Each sends a note, goes through some hops, and sends another. */
@@ -38,6 +39,8 @@ object StrangersApp {
     zio("sleep", ZIO.sleep(ofMillis(1))),
     zio("timeout", ZIO.never.timeout(ofMillis(1))),
     zio("blocking", ZIO.attemptBlocking(())),
+    Hop("zio-executor")(Runtime.defaultExecutor.asJava.execute(_)),
+    Hop("cats-compute")(global.compute.execute(_)),
     cats("cede", IO.cede),
     cats("sleep", IO.sleep(1.milli)),
     cats("timeout", IO.never[Unit].timeoutTo(1.milli, IO.unit)),
@@ -87,6 +90,34 @@ object StrangersApp {
       }
     }
     keepsItsOwnOrder(shared)
+    servesRequests(shared)
+    keepsItsOwnBooks(shared)
+  }
+
+  /** The requests on a library's own pool come from outside. */
+  private def servesRequests(shared: Shared): Unit = for (threads <- List(1, 2)) shared.play(s"unlisted-ownPool-$threads") {
+    val (started, pool, heard) = (shared.mark(), new OwnPool(threads), new Marks(shared))
+    val handler: Runnable = () => heard.add()
+    val requests = List.fill(Flows) { pool.execute(Filters.request(java.util.List.of(handler, handler))); (heard.next(), heard.next()) }
+    val afterAll = shared.step { pool.close(); shared.mark() }
+    for (((first, last), at) <- requests.zipWithIndex) {
+      Claims.before(started, first)
+      Claims.before(first, last)
+      Claims.before(last, afterAll)
+      for ((_, earlier) <- requests.take(at)) {
+        Claims.notBefore(earlier, first)
+        if (threads == 1) Claims.mayBeBefore(earlier, first)
+      }
+      if (threads > 1) Claims.hasKnownPast(last, true)
+    }
+  }
+
+  /** A library's callback runs at once on a future that is complete. Only one that tells the application orders its caller. */
+  private def keepsItsOwnBooks(shared: Shared): Unit = shared.play("unlisted-callback") {
+    val call = new CompletableFuture[String]
+    val answered = shared.step { val note = shared.mark(); call.complete(""); note }
+    Claims.notBefore(answered, shared.step { Filters.count(call); shared.mark() })
+    Claims.before(answered, shared.step { Filters.tell(call, () => ()); shared.mark() })
   }
 
   /** What a library does promise stays ordered: the tasks of one worker, and of a scheduler that has one thread. */

@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import io.causeline.agent.weave.TaskCalls;
 import io.causeline.agent.start.AllHooks;
 import io.causeline.agent.start.StackSites;
 import io.causeline.agent.trace.Node;
@@ -71,6 +72,7 @@ public final class Installer {
       new Weaver(AllHooks.list()).install(instrumentation);
       SendingCalls.install(instrumentation);
       TaskConstructors.install(instrumentation);
+      TaskCalls.install(instrumentation);
       if (System.getProperty(GateRoll.PROPERTY) != null) {
         instrumentation.addTransformer(new TestRunners(), true);
       }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** cats-effect 3. */
 public final class CatsHooks {
   private static final String FIBER = "cats.effect.IOFiber";
+  private static final String POOL = "cats.effect.unsafe.WorkStealingThreadPool";
   private static final String SET = "cats.effect.kernel.Deferred$State$Set";
   private static final String MEMOIZED = "cats.effect.kernel.GenConcurrent$Memoize$Finished";
   private static final String STD = "cats.effect.std.";
@@ -119,8 +120,16 @@ public final class CatsHooks {
   }
 
   /** A fiber that goes to sleep may be made to fire a stranger's timer, which is due. */
-  @Hook(in = "cats.effect.unsafe.WorkStealingThreadPool", method = "sleepInternal")
+  @Hook(in = POOL, method = "sleepInternal")
   public static final class SetTimer extends RunsForNobody {}
+
+  @Hook(in = POOL, method = "execute")
+  public static final class GiveToComputePool {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Runnable enter(@Argument(0) @Nullable Object task) {
+      return Fiber.wrapPlain(task);
+    }
+  }
 
   /** A fiber that is running finds this flag later. */
   @Hook(in = FIBER, method = "*", at = "canceled=")

@@ -1,5 +1,8 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.tasks.Tasks;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
@@ -61,6 +64,18 @@ public final class Fiber {
   /** Notes a new fiber, which is a task of the running code. */
   static void make(Holder fiber) {
     fiber.causelineHold(new Fiber());
+  }
+
+  /**
+   * What a library's pool is to run for a task of the application's that is no fiber, or else null.
+   * Such a pool shows its tasks to nobody, so they can be wrapped.
+   */
+  static @Nullable Runnable wrapPlain(@Nullable Object given) {
+    return !(given instanceof Holder)
+            && given instanceof Runnable task
+            && Whose.of(LibraryTasks.unwrap(task).getClass()) != Whose.LISTED
+        ? Tasks.wrap(task)
+        : null;
   }
 
   static Fiber of(Holder fiber) {

@@ -1,5 +1,6 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.Loaders;
 import java.util.concurrent.atomic.AtomicReference;
 import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.trace.Holder;
@@ -69,6 +70,14 @@ public final class ZioHooks {
   @Hook(in = "zio.internal.FiberMessage$", method = "<clinit>")
   public static final class MakeConstants extends RunsForNobody {}
 
+  @Hook(in = "zio.internal.ZScheduler", method = "submit", at = "offer")
+  public static final class GiveToScheduler {
+    @OnMethodEnter(replacesArgument = 1)
+    public static @Nullable Runnable enter(@Argument(1) @Nullable Object task) {
+      return Fiber.wrapPlain(task);
+    }
+  }
+
   @Hook(in = FIBER, method = "setExitValue")
   public static final class EndZioFiber {
     @OnMethodEnter
@@ -137,22 +146,24 @@ public final class ZioHooks {
     }
   }
 
-  /** Either call is made on the promise's state. Only the application's looks come this way. */
+  /**
+   * It asks the promise's state, or its unsafe view. That view's {@code poll} changes nothing, and
+   * reads the result. Only the application's looks come this way.
+   */
   @Hook(
       in = "zio.Promise",
       method = "$anonfun$isDone*|isDone$$anonfun*",
       at = "AtomicReference.get|isDone")
   public static final class LookAtPromise {
     @OnMethodExit
-    public static void exit(@Argument(0) Object state, @Return Object answer) {
-      Object found = answer.equals(true) ? stateOf(state) : answer;
-      if (found instanceof Holder done) {
+    public static void exit(@Argument(0) Object asked, @Return Object answer)
+        throws ReflectiveOperationException {
+      if (answer instanceof Holder done) {
         Results.takeFrom(done);
+      } else if (answer.equals(true)) {
+        Class<?> permit = Loaders.classBeside(asked.getClass(), "zio.Unsafe");
+        asked.getClass().getMethod("poll", permit).invoke(asked, (Object) null);
       }
-    }
-
-    private static @Nullable Object stateOf(Object api) {
-      return api instanceof AtomicReference<?> state ? state.get() : null;
     }
   }
 

@@ -69,6 +69,16 @@ public final class Libraries {
     return hasFibers(className) || Framework.startsWithAny(className, PIPELINES);
   }
 
+  /** Whether it is part of a listed library's pools, which are not the JDK's and have no hooks. */
+  public static boolean hasOwnPools(String className) {
+    return className.startsWith("org.eclipse.jetty.util.thread.");
+  }
+
+  /** Whether its callbacks keep its own books, as the JDK's and an I/O library's do. */
+  static boolean isPlumbing(String className) {
+    return Framework.startsWithAny(className, PLUMBING);
+  }
+
   public static boolean hasFibers(String className) {
     return Framework.startsWithAny(className, FIBERS);
   }

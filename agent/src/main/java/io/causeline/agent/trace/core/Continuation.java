@@ -83,6 +83,9 @@ public final class Continuation {
 
   public boolean gaveTask;
 
+  /** Whether it has sent a message of the application's, or has run a callback of its own. */
+  boolean reachedApplication;
+
   /** Null unless it runs an executor's task. */
   public @Nullable Object task;
 
@@ -290,6 +293,8 @@ public final class Continuation {
     } else if (zipped != null && !open && !frame.isOnOwnStrand()) {
       // The callback of the earlier future only keeps its value.
       return null;
+    } else if (!reachedApplication && zipped == null && LibraryTasks.keepsOwnBooks(function)) {
+      return null;
     }
     takeReplies();
     // Only the set-up's own completion names its turn, which spares that turn a record.
@@ -302,6 +307,7 @@ public final class Continuation {
 
   private void goOnAfter(Completion callback) {
     if (callsApplication()) {
+      reachedApplication = true;
       Waits.follow(frame, callback);
     } else {
       ranInside = Completion.both(callback, ranInside);
@@ -344,7 +350,7 @@ public final class Continuation {
   }
 
   /** The set-up's send, if a continuation is running. */
-  @Nullable Completion giving() {
+  public @Nullable Completion giving() {
     return given == null ? null : given.completion();
   }
 
@@ -571,6 +577,7 @@ public final class Continuation {
     }
     passedOn = false;
     gaveTask = false;
+    reachedApplication = false;
   }
 
   private boolean isScalas() {

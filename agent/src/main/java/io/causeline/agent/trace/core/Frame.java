@@ -580,6 +580,7 @@ public final class Frame extends OwnCarrier {
     }
     if (applications) {
       untouchedRequest = false;
+      continuation.reachedApplication = true;
       continuation.beforeHandingOn();
     }
     open();
@@ -670,7 +671,9 @@ public final class Frame extends OwnCarrier {
     if (doubts != null) {
       doubts.join(earlier);
     }
-    Node.recorder().waited(context, BuiltIn.COMPLETION, earlier.record, earlier.tick);
+    for (Completion send = earlier; send != null; send = send.also) {
+      Node.recorder().waited(context, BuiltIn.COMPLETION, send.record, send.tick);
+    }
   }
 
   /** Makes the bare thread forget its past. */

@@ -73,6 +73,9 @@ public final class Frames extends PersistenceLane {
   /** The task that it runs for a thread pool, if that has no set-up. */
   public @Nullable Object rootsTask;
 
+  /** Null unless an unknown library has run a task on it; see {@code TaskLoop}. */
+  public @Nullable Object loops;
+
   /** Null unless it is a thread pool's, and has run a task. */
   public @Nullable Employer employer;
 

@@ -266,6 +266,7 @@ public final class Tasks {
   public static void endThread() {
     try {
       Thread thread = Thread.currentThread();
+      TaskLoop.endThread();
       complete(thread, null);
       if (!thread.isDaemon() && Outcomes.get(thread) instanceof Completion sends) {
         JvmHooks.noteEnd(sends);

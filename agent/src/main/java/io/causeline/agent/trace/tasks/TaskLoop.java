@@ -1,0 +1,176 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.core.Frame;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.SynchronousQueue;
+import java.util.Queue;
+import java.util.Optional;
+import java.util.List;
+import java.util.Iterator;
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.lang.reflect.Field;
+import java.lang.StackWalker.StackFrame;
+import io.causeline.recorder.fields.StoredField;
+import io.causeline.agent.trace.core.Threads;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.ClassFacts;
+/**
+ * A call of {@code Runnable.run} in a library that the agent has no hooks for. It may be the loop
+ * of a pool, such as a servlet container's. A thread that comes back to it has then ended a task,
+ * and its next one does not come after that.
+ */
+public final class TaskLoop {
+  private static final AtomicInteger NUMBERS = new AtomicInteger();
+
+  /** Stands for the threads of a pool that has had more than one. */
+  private static final Object SEVERAL = new Object();
+
+  /** By pool: the id of its only thread so far, or {@link #SEVERAL}. */
+  private static final IdentityTable<Object> THREADS = new IdentityTable<>();
+
+  /** Where a worker keeps its pool. One that has a queue of its own is a pool of one thread. */
+  private static final ClassFacts<Optional<StoredField>> OUTERS =
+      ClassFacts.from(TaskLoop::outerOf);
+
+  /** The calls that one thread has made. */
+  private static final class Calls {
+    final BitSet ever = new BitSet();
+
+    /** Those whose task may still be running, or has been the latest; the outermost first. */
+    final List<Integer> open = new ArrayList<>();
+
+    /** Those that are the application's own. */
+    final BitSet own = new BitSet();
+
+    /** The past of the thread that has started this one. */
+    @Nullable Completion start;
+  }
+
+  private TaskLoop() {}
+
+  /** A number for one place in the code. */
+  public static int newPlace() {
+    return NUMBERS.getAndIncrement();
+  }
+
+  /** Only woven code calls this, with the object whose method makes the call if there is one. */
+  public static void beforeRun(@Nullable Object runner, int place) {
+    try {
+      Frames stack = Frames.withLane();
+      // The JDK's pools have hooks of their own.
+      if (stack.employer == null && !stack.ofWorker) {
+        enter(stack, runner, place);
+      }
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+    }
+  }
+
+  private static void enter(Frames stack, @Nullable Object runner, int place) {
+    Calls calls = stack.loops instanceof Calls known ? known : new Calls();
+    stack.loops = calls;
+    if (runner != null && !calls.ever.get(place)) {
+      calls.ever.set(place);
+      Long thread = Thread.currentThread().getId();
+      THREADS.update(poolOf(runner), old -> old == null || old.equals(thread) ? thread : SEVERAL);
+    }
+    int at = calls.open.indexOf(place);
+    if (at < 0) {
+      calls.open.add(place);
+    } else if (Frames.isThreadIdle()) {
+      calls.open.subList(at + 1, calls.open.size()).clear();
+    } else if (!calls.own.get(place) && isInPoolsLoop(calls, place)) {
+      calls.open.subList(at + 1, calls.open.size()).clear();
+      beginAnother(calls, runner != null && THREADS.get(poolOf(runner)) == SEVERAL);
+    }
+  }
+
+  /** A library's only thread may promise to keep its tasks in order, or strangers may meet on it. */
+  private static void beginAnother(Calls calls, boolean hasSeveralThreads) {
+    Frames stack = Frames.current();
+    Frame last = stack.top();
+    if (calls.start == null && !last.isBareThread()) {
+      // A server's requests come after its start. An actor that first needed a thread is a stranger.
+      Completion start = last.continuation.giving();
+      calls.start = start != null && last.continuation.setUp().owner == null ? start : null;
+    }
+    Completion earlier = last.earlierRun();
+    if (hasSeveralThreads) {
+      earlier = calls.start;
+    } else if (earlier == null && last.hasPast()) {
+      earlier = Completion.both(Completion.unknownNow(), calls.start);
+    }
+    // Whoever joins the thread comes after all its tasks.
+    Pools.serve(Thread.currentThread());
+    last.followRun(null);
+    stack.startAfresh();
+    if (earlier != null) {
+      stack.top().followRun(earlier);
+    }
+  }
+
+  /**
+   * Whether only the pool's own package and wrappers lie between the call and the thread's start.
+   * Inside a task there are others, such as a server's filters.
+   */
+  private static boolean isInPoolsLoop(Calls calls, int place) {
+    return Threads.walk(
+        frames -> {
+          Iterator<StackFrame> callers =
+              frames.dropWhile(it -> it.getClassName().startsWith("io.causeline.agent.")).iterator();
+          StackFrame call = callers.next();
+          calls.own.set(place, Whose.of(call.getDeclaringClass()) == Whose.OWN);
+          boolean isLoop = !calls.own.get(place);
+          while (isLoop && callers.hasNext()) {
+            isLoop = isPartOfPool(callers.next(), call);
+          }
+          return isLoop;
+        });
+  }
+
+  private static boolean isPartOfPool(StackFrame caller, StackFrame call) {
+    Class<?> type = caller.getDeclaringClass();
+    String method = caller.getMethodName();
+    String own = call.getDeclaringClass().getPackageName();
+    if (Whose.of(type) == Whose.OWN
+        || (type == call.getDeclaringClass() && method.equals(call.getMethodName()))) {
+      return false;
+    }
+    return method.equals("run")
+        || type == Thread.class
+        || type.getPackageName().equals(own)
+        || (Libraries.hasOwnPools(type.getName()) && Libraries.hasOwnPools(call.getClassName()));
+  }
+
+  private static Object poolOf(Object runner) {
+    Object outer = OUTERS.get(runner.getClass()).map(field -> field.in(runner)).orElse(null);
+    return outer == null ? runner : outer;
+  }
+
+  private static Optional<StoredField> outerOf(Class<?> type) {
+    List<Field> fields = Reflect.instanceFields(type);
+    boolean hasQueue =
+        fields.stream()
+            .map(Field::getType)
+            .anyMatch(held -> Queue.class.isAssignableFrom(held) && held != SynchronousQueue.class);
+    return fields.stream()
+        .filter(field -> !hasQueue && field.getName().equals("this$0") && field.trySetAccessible())
+        .map(StoredField::new)
+        .findFirst();
+  }
+
+  /** Notes that the running thread is ending, which is after all its tasks. */
+  static void endThread() {
+    if (Frames.withLane().loops != null) {
+      Pools.awaited(Thread.currentThread());
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.causeline.agent.weave;
+
+import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.ClassReader;
+import org.jspecify.annotations.Nullable;
+import java.lang.instrument.Instrumentation;
+import io.causeline.agent.trace.tasks.TaskLoop;
+import io.causeline.agent.trace.code.Libraries;
+/**
+ * Makes each call of {@code Runnable.run} tell {@link TaskLoop}, in the code that is on no list. It
+ * adds no field, method or branch. A class that it cannot read loads unchanged.
+ */
+public final class TaskCalls extends Transformer {
+  private static final String RUNNABLE = "java/lang/Runnable";
+
+  private TaskCalls() {}
+
+  /** See {@link SendingCalls#install}. */
+  public static void install(Instrumentation instrumentation) {
+    instrumentation.addTransformer(new TaskCalls(), true);
+  }
+
+  @Override
+  byte @Nullable [] weave(
+      @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
+    String dotted = name.replace('/', '.');
+    if (loader == null || (Libraries.isListed(dotted) && !Libraries.hasOwnPools(dotted))) {
+      return null;
+    }
+    try {
+      ClassReader reader = new ClassReader(bytes);
+      if (!callsRun(reader)) {
+        return null;
+      }
+      ClassNode type = new ClassNode();
+      reader.accept(type, ClassReader.EXPAND_FRAMES);
+      type.methods.forEach(TaskCalls::mark);
+      ClassWriter writer = new ClassWriter(reader, 0);
+      type.accept(writer);
+      return writer.toByteArray();
+    } catch (RuntimeException tooNewOrTooLarge) {
+      return null;
+    }
+  }
+
+  /** Whether its constants name a method of that interface, which has only one. */
+  private static boolean callsRun(ClassReader reader) {
+    int interfaceMethod = 11;
+    char[] room = new char[reader.getMaxStringLength()];
+    for (int item = 1; item < reader.getItemCount(); item++) {
+      int at = reader.getItem(item);
+      if (at > 0 && reader.readByte(at - 1) == interfaceMethod && RUNNABLE.equals(reader.readClass(at, room))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void mark(MethodNode method) {
+    boolean hasThis = keepsThis(method);
+    for (AbstractInsnNode step : method.instructions.toArray()) {
+      if (step instanceof MethodInsnNode call && call.owner.equals(RUNNABLE) && call.name.equals("run")) {
+        InsnList code = new InsnList();
+        code.add(hasThis ? new VarInsnNode(Opcodes.ALOAD, 0) : new InsnNode(Opcodes.ACONST_NULL));
+        code.add(new LdcInsnNode(TaskLoop.newPlace()));
+        String loop = Type.getInternalName(TaskLoop.class);
+        code.add(new MethodInsnNode(Opcodes.INVOKESTATIC, loop, "beforeRun", "(Ljava/lang/Object;I)V", false));
+        method.instructions.insertBefore(call, code);
+        method.maxStack += 2;
+      }
+    }
+  }
+
+  /** A tool that shrinks code may give variable 0 up, or use it for something else. */
+  private static boolean keepsThis(MethodNode method) {
+    boolean keeps = (method.access & Opcodes.ACC_STATIC) == 0 && !method.name.startsWith("<");
+    for (AbstractInsnNode step : method.instructions) {
+      if (step instanceof VarInsnNode access) {
+        keeps &= access.var != 0 || access.getOpcode() == Opcodes.ALOAD;
+      } else if (step instanceof FrameNode frame) {
+        keeps &= !frame.local.isEmpty() && frame.local.get(0) instanceof String;
+      }
+    }
+    return keeps;
+  }
+}
