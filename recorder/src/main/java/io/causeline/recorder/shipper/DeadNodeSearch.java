@@ -58,6 +58,11 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
     /** When the monitors first turned the node away. */
     long disownedAt;
 
+    /** When no monitor would last serve it, and how long it was then left alone. */
+    long failedAt;
+
+    long pause;
+
     Attempts(DeadNode.Death death, long nextAt) {
       this.death = death;
       this.nextAt = nextAt;
@@ -240,7 +245,7 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
         Objects.requireNonNull(node.remains.lastingFile()).mark(LeftFile.Mark.WAITING);
         yield waitLeft(node.remains);
       }
-      case UNREACHABLE -> RETRY_AFTER;
+      case UNREACHABLE -> backOff(these);
       case DISOWNED -> {
         if (mayBeSalvaged(node.identity())) {
           turnedAway.add(node.identity().token());
@@ -264,6 +269,17 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
         yield 0;
       }
     };
+  }
+
+  /**
+   * Monitors that serve the finder's own node, and not this one, are in no outage that could soon
+   * end. Each attempt takes time from a living application, so they become rare.
+   */
+  private long backOff(Attempts these) {
+    boolean isAlone = these.last == DeadNode.Outcome.UNREACHABLE && ownNodeKnownAt - these.failedAt > 0;
+    these.pause = isAlone ? Math.min(2 * these.pause, SUCCESSOR_WAIT.toNanos()) : RETRY_AFTER;
+    these.failedAt = System.nanoTime();
+    return these.pause;
   }
 
   private boolean knowsHistorySince(long nanoTime) {

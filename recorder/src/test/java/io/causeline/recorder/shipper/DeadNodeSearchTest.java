@@ -214,6 +214,26 @@ class DeadNodeSearchTest {
     assertThat(jvm.spool).exists();
   }
 
+  @ParameterizedTest(name = "its own node is served: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFinderAsksEverLessOftenOnlyWhileItsOwnNodeIsServed(boolean isServed) throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    // The peer takes the dead node for a new one.
+    cluster.nodesByToken.clear();
+    Finder finder = successorOf(jvm);
+    int attempts = 0;
+    for (int looks = 0; looks < 16; looks++) {
+      if (isServed) {
+        finder.search.ownNodeWasKnownAt(System.nanoTime());
+      }
+      int before = monitor.hellos.get();
+      finder.lookAfter(Duration.ofNanos(DeadNodeSearch.RETRY_AFTER));
+      attempts += monitor.hellos.get() > before ? 1 : 0;
+    }
+    assertThat(attempts).isEqualTo(isServed ? 5 : 16);
+    assertThat(jvm.spool).exists();
+  }
+
   @ParameterizedTest(name = "after a restore: {0}")
   @ValueSource(booleans = {false, true})
   void anAgentKeepsADisownedNodesFilesUntilItKnowsOfItsOwnNode(boolean restored) throws Exception {
