@@ -80,20 +80,32 @@ public class Unread {
 """
 
 with programs.ProgramRun(RULES, "Exit.java") as run:
-    class_path = javac(programs.libraries(), run.work / "own", "-nowarn", run.file("Unread.java", SOURCE))
+    class_path = javac(
+        programs.libraries(), run.work / "own", "-nowarn", run.file("Unread.java", SOURCE)
+    )
     key = run.file("hash.key", os.urandom(32).hex())
     key.chmod(0o600)
     flag = run.agent_flag("shop")
-    flag += ",link-hosts=127.0.0.1" + ("" if "hash-key" in flag or "credentials" in flag else f",hash-key={key}")
+    flag += ",link-hosts=127.0.0.1" + (
+        "" if "hash-key" in flag or "credentials" in flag else f",hash-key={key}"
+    )
     command = ["java", flag, "-Xmx300m", "-cp", class_path, "Unread"]
-    run.programs.append(shop := Program("shop", [*command, PORT + 40, FLOWS, 500 * CONTROL], run.work / "shop.log"))
+    run.programs.append(
+        shop := Program("shop", [*command, PORT + 40, FLOWS, 500 * CONTROL], run.work / "shop.log")
+    )
     shop.wait_for("released", FLOWS, 150)
     reports, gaps = run.settle()
     times = {k: int(at) / 1000 for k, at in map(str.split, shop.lines("released"))}
 
 told, false = reported(reports, "paid-first"), reported(reports, "not-paid-first")
-silent = [k for k in times if k not in told and not programs.under_gap(gaps, "paid-first", k, times[k], 0.2)]
-print(f"Of {FLOWS} races: {len(told)} reported, {len(silent)} missed with no gap, and {len(false)} false reports")
+silent = [
+    k
+    for k in times
+    if k not in told and not programs.under_gap(gaps, "paid-first", k, times[k], 0.2)
+]
+print(
+    f"Of {FLOWS} races: {len(told)} reported, {len(silent)} missed with no gap, and {len(false)} false reports"
+)
 if not told:
     give_up("no race was reported")
 sys.exit(1 if false or silent else 0)

@@ -1,6 +1,5 @@
 package io.causeline.agent;
 
-import io.causeline.agent.weave.TaskCalls;
 import io.causeline.agent.start.AllHooks;
 import io.causeline.agent.start.StackSites;
 import io.causeline.agent.trace.Node;
@@ -11,6 +10,7 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.OpenWrites;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.weave.SendingCalls;
+import io.causeline.agent.weave.TaskCalls;
 import io.causeline.agent.weave.TaskConstructors;
 import io.causeline.agent.weave.TestRunners;
 import io.causeline.agent.weave.Weaver;

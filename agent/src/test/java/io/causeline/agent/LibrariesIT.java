@@ -1,15 +1,15 @@
 package io.causeline.agent;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import java.util.ArrayList;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Generated programs that use other libraries. Their claims hold whatever the timing is. */
 @DisabledIfSystemProperty(named = "framework", matches = ".+")

@@ -287,8 +287,7 @@ class OrderIT {
   }
 
   private boolean mayBeBefore(Entry first, Entry second) {
-    return isBefore(first, second)
-        || unknownPastsDate(second) >= first.clock();
+    return isBefore(first, second) || unknownPastsDate(second) >= first.clock();
   }
 
   private boolean hasKnownPast(Entry last) {

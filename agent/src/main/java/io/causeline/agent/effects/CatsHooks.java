@@ -1,6 +1,5 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
@@ -14,6 +13,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Signs;
 import io.causeline.recorder.fields.StoredField;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -252,7 +252,11 @@ public final class CatsHooks {
     }
   }
 
-  @Hook(in = STD + "Dispatcher$$anon$2", method = "*", at = "unsafeOffer", neededWith = NEW_DISPATCHER)
+  @Hook(
+      in = STD + "Dispatcher$$anon$2",
+      method = "*",
+      at = "unsafeOffer",
+      neededWith = NEW_DISPATCHER)
   public static final class GiveToDispatcher {
     @OnMethodEnter
     public static void enter(@Argument(1) Object task, @This Object dispatcher) {
@@ -338,7 +342,9 @@ public final class CatsHooks {
     }
   }
 
-  /** The end of a {@code Supervisor} or a {@code Dispatcher} waits for those that are still listed. */
+  /**
+   * The end of a {@code Supervisor} or a {@code Dispatcher} waits for those that are still listed.
+   */
   @Hook(in = SUPERVISED, method = "*", at = "ConcurrentHashMap.remove")
   public static final class LeaveSupervisor {
     @OnMethodEnter

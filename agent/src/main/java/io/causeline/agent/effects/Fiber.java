@@ -1,15 +1,15 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.tasks.Tasks;
-import io.causeline.agent.trace.code.Whose;
-import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.code.LibraryTasks;
+import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.SetUp;
 import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.tasks.Tasks;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

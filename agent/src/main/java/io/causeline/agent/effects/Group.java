@@ -1,13 +1,14 @@
 package io.causeline.agent.effects;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Objects;
-import io.causeline.agent.trace.core.Pools;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Pools;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Fibers that are waited for together, such as a parent's children. A library forgets each one that
  * ends, and waits only for the rest. This keeps the past of those that it has forgotten.
@@ -27,7 +28,8 @@ final class Group {
     Group known = BY_MEMBERS.get(members);
     return known != null
         ? known
-        : Objects.requireNonNull(BY_MEMBERS.update(members, old -> old == null ? new Group() : old));
+        : Objects.requireNonNull(
+            BY_MEMBERS.update(members, old -> old == null ? new Group() : old));
   }
 
   /** Puts whoever waits for the group after the running code. */
@@ -37,7 +39,8 @@ final class Group {
 
   void add(@Nullable Fiber member, @Nullable Completion past) {
     if (past != null) {
-      leaver.updateAndGet(old -> member != null && (old == null || old == member) ? member : SEVERAL);
+      leaver.updateAndGet(
+          old -> member != null && (old == null || old == member) ? member : SEVERAL);
       ended.add(past);
     }
   }

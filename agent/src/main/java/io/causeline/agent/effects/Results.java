@@ -1,13 +1,13 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.core.Outcomes;
-import java.util.Objects;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Waits;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one task leaves for another in a library's own object. Whoever reads it is caused by it. */

@@ -1,10 +1,9 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.Loaders;
-import java.util.concurrent.atomic.AtomicReference;
-import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;

@@ -76,7 +76,10 @@ public final class AbsenceHooks {
    * Pekko 1.1 was compiled with copies of that method in its callers, of which some return the
    * future only in a wrapper. Each copy still calls this method and then the next hook's.
    */
-  @Hook(in = "pattern.AskableActorRef$", method = "recipientTerminatedException", neededWith = "pattern.StatusReply")
+  @Hook(
+      in = "pattern.AskableActorRef$",
+      method = "recipientTerminatedException",
+      neededWith = "pattern.StatusReply")
   public static final class RefuseAsk {
     @OnMethodExit
     public static void exit(@Argument(0) Object target, @Return Throwable exception) {

@@ -264,7 +264,8 @@ public final class PersistenceHooks {
    */
   @Hook(
       in = EVENTS + "Running$HandlingCommands",
-      method = "handleExternalReplicatedEventPersist", neededWith = "persistence.typed.ReplicaId")
+      method = "handleExternalReplicatedEventPersist",
+      neededWith = "persistence.typed.ReplicaId")
   public static final class WritingReplicated {
     @OnMethodEnter
     public static void enter(@Argument(1) Object replicated) {

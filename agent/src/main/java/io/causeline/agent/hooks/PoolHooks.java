@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Pools;
@@ -18,6 +17,7 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Signs;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
@@ -276,7 +276,8 @@ public final class PoolHooks {
 
   @Hook(
       in = OLD_SCOPE,
-      method = {"implJoin", "close"}, neededWith = HAS_OLD_SCOPE)
+      method = {"implJoin", "close"},
+      neededWith = HAS_OLD_SCOPE)
   public static final class JoinOldScope {
     @OnMethodExit
     public static void exit(@This Object scope) {

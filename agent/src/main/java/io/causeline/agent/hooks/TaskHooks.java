@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.BareRuns;
@@ -21,6 +20,7 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import io.causeline.agent.weave.Signs;
 import io.causeline.recorder.jit.ForceInline;
 import java.util.concurrent.CountedCompleter;
 import java.util.concurrent.FutureTask;

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.core.Promises;
@@ -18,6 +17,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
+import io.causeline.agent.weave.Signs;
 import io.causeline.recorder.jit.ForceInline;
 import java.util.Arrays;
 import java.util.Collection;

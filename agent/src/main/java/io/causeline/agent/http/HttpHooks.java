@@ -103,9 +103,7 @@ public final class HttpHooks {
    * A route that is served as a flow may have the application's own stages before it. If they have
    * sent or waited since the request came in, it stays an element of its stream.
    */
-  @Hook(
-      in = "http.scaladsl.server.Route$",
-      method = "$anonfun$createAsyncHandler$1")
+  @Hook(in = "http.scaladsl.server.Route$", method = "$anonfun$createAsyncHandler$1")
   public static final class Route extends Handles {
     @OnMethodEnter
     public static @Nullable RequestHandling enter(@AllArguments Object[] arguments)

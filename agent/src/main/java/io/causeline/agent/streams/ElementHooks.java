@@ -1,6 +1,5 @@
 package io.causeline.agent.streams;
 
-import io.causeline.agent.weave.Signs;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.fetched.Queries;
@@ -20,6 +19,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Signs;
 import io.causeline.recorder.ElementCauses;
 import org.jspecify.annotations.Nullable;
 

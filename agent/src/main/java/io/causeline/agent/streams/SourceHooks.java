@@ -38,7 +38,10 @@ public final class SourceHooks {
   }
 
   /** A wide {@code flatMapConcat} runs no substream for a source that this finds. */
-  @Hook(in = "stream.impl.TraversalBuilder$", method = "getValuePresentedSource", neededWith = "stream.impl.fusing.FlattenConcat")
+  @Hook(
+      in = "stream.impl.TraversalBuilder$",
+      method = "getValuePresentedSource",
+      neededWith = "stream.impl.fusing.FlattenConcat")
   public static final class InlineSource {
     @OnMethodExit
     public static void exit(@Return @Nullable Object source) throws ReflectiveOperationException {

@@ -1,6 +1,5 @@
 package io.causeline.agent.streams;
 
-import io.causeline.agent.weave.Signs;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Framework;
@@ -20,6 +19,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Signs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,7 +172,11 @@ public final class StreamHooks {
   }
 
   /** The body of a function, which is static. */
-  @Hook(in = MERGE, method = "drainingCallback$1", arity = 2, neededWith = "stream.scaladsl.MergeHub$DrainingControl !" + Signs.SCALA_3)
+  @Hook(
+      in = MERGE,
+      method = "drainingCallback$1",
+      arity = 2,
+      neededWith = "stream.scaladsl.MergeHub$DrainingControl !" + Signs.SCALA_3)
   public static final class Drain {
     @OnMethodEnter
     public static void enter(@Argument(0) Carrier hub) {

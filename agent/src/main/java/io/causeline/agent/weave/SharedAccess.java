@@ -1,10 +1,10 @@
 package io.causeline.agent.weave;
 
-import org.objectweb.asm.tree.AbstractInsnNode;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** What an instruction does to state that threads share. */

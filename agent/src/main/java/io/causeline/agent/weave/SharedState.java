@@ -1,7 +1,5 @@
 package io.causeline.agent.weave;
 
-import java.util.List;
-import io.causeline.recorder.misc.Unsafe;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Visit;
@@ -11,6 +9,8 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.recorder.misc.Unsafe;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

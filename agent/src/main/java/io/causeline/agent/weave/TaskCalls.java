@@ -1,22 +1,23 @@
 package io.causeline.agent.weave;
 
-import org.objectweb.asm.tree.VarInsnNode;
-import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.MethodInsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
-import org.objectweb.asm.tree.InsnNode;
-import org.objectweb.asm.tree.InsnList;
-import org.objectweb.asm.tree.FrameNode;
-import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.Type;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.ClassReader;
-import org.jspecify.annotations.Nullable;
-import java.lang.instrument.Instrumentation;
-import io.causeline.agent.trace.tasks.TaskLoop;
 import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.tasks.TaskLoop;
+import java.lang.instrument.Instrumentation;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
 /**
  * Makes each call of {@code Runnable.run} tell {@link TaskLoop}, in the code that is on no list. It
  * adds no field, method or branch. A class that it cannot read loads unchanged.
@@ -60,7 +61,9 @@ public final class TaskCalls extends Transformer {
     char[] room = new char[reader.getMaxStringLength()];
     for (int item = 1; item < reader.getItemCount(); item++) {
       int at = reader.getItem(item);
-      if (at > 0 && reader.readByte(at - 1) == interfaceMethod && RUNNABLE.equals(reader.readClass(at, room))) {
+      if (at > 0
+          && reader.readByte(at - 1) == interfaceMethod
+          && RUNNABLE.equals(reader.readClass(at, room))) {
         return true;
       }
     }
@@ -70,12 +73,16 @@ public final class TaskCalls extends Transformer {
   private static void mark(MethodNode method) {
     boolean hasThis = keepsThis(method);
     for (AbstractInsnNode step : method.instructions.toArray()) {
-      if (step instanceof MethodInsnNode call && call.owner.equals(RUNNABLE) && call.name.equals("run")) {
+      if (step instanceof MethodInsnNode call
+          && call.owner.equals(RUNNABLE)
+          && call.name.equals("run")) {
         InsnList code = new InsnList();
         code.add(hasThis ? new VarInsnNode(Opcodes.ALOAD, 0) : new InsnNode(Opcodes.ACONST_NULL));
         code.add(new LdcInsnNode(TaskLoop.newPlace()));
         String loop = Type.getInternalName(TaskLoop.class);
-        code.add(new MethodInsnNode(Opcodes.INVOKESTATIC, loop, "beforeRun", "(Ljava/lang/Object;I)V", false));
+        code.add(
+            new MethodInsnNode(
+                Opcodes.INVOKESTATIC, loop, "beforeRun", "(Ljava/lang/Object;I)V", false));
         method.instructions.insertBefore(call, code);
         method.maxStack += 2;
       }

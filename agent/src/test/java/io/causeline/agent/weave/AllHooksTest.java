@@ -36,7 +36,8 @@ class AllHooksTest {
         // The first hands its list to the JDK's view. The second waits on the response's future.
         // The third gives an equal effect of the library's own class, in place of a constant one.
         // The others wrap a task for a pool that only runs it.
-        .containsExactlyInAnyOrder("ListPartition", "ServeOnNetty", "CancelEnded", "GiveToComputePool", "GiveToScheduler");
+        .containsExactlyInAnyOrder(
+            "ListPartition", "ServeOnNetty", "CancelEnded", "GiveToComputePool", "GiveToScheduler");
   }
 
   /** The application's own executor can open what a dispatcher gives it. */

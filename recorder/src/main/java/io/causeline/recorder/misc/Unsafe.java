@@ -34,7 +34,13 @@ public final class Unsafe {
   private static final MethodHandle NAMED_OFFSET =
       find("objectFieldOffset", long.class, Class.class, String.class);
   private static final MethodHandle SWAP_REFERENCE =
-      find("compareAndSetReference", boolean.class, Object.class, long.class, Object.class, Object.class);
+      find(
+          "compareAndSetReference",
+          boolean.class,
+          Object.class,
+          long.class,
+          Object.class,
+          Object.class);
 
   private Unsafe() {}
 

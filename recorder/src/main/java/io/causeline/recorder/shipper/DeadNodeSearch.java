@@ -276,7 +276,8 @@ public final class DeadNodeSearch implements RemainsFinder.Taker {
    * end. Each attempt takes time from a living application, so they become rare.
    */
   private long backOff(Attempts these) {
-    boolean isAlone = these.last == DeadNode.Outcome.UNREACHABLE && ownNodeKnownAt - these.failedAt > 0;
+    boolean isAlone =
+        these.last == DeadNode.Outcome.UNREACHABLE && ownNodeKnownAt - these.failedAt > 0;
     these.pause = isAlone ? Math.min(2 * these.pause, SUCCESSOR_WAIT.toNanos()) : RETRY_AFTER;
     these.failedAt = System.nanoTime();
     return these.pause;

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.code;
 
-import org.jspecify.annotations.Nullable;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.fields.StoredField;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RunnableScheduledFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells an unknown library's wrapper from its loop. A wrapper holds the application's task, and so
@@ -90,7 +90,10 @@ public final class LibraryTasks {
       Object held = field.in(holder);
       Whose whose = held == null ? Whose.LISTED : Whose.of(held.getClass());
       if (whose == Whose.OWN
-          || (held != null && whose == Whose.UNKNOWN && depthLeft > 1 && holdsOwn(held, depthLeft - 1))) {
+          || (held != null
+              && whose == Whose.UNKNOWN
+              && depthLeft > 1
+              && holdsOwn(held, depthLeft - 1))) {
         return true;
       }
     }

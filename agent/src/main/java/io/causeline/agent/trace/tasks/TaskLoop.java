@@ -1,27 +1,28 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.core.Frame;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.SynchronousQueue;
-import java.util.Queue;
-import java.util.Optional;
-import java.util.List;
-import java.util.Iterator;
-import java.util.BitSet;
-import java.util.ArrayList;
-import java.lang.reflect.Field;
-import java.lang.StackWalker.StackFrame;
-import io.causeline.recorder.fields.StoredField;
-import io.causeline.agent.trace.core.Threads;
-import io.causeline.agent.trace.core.Pools;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.code.Whose;
-import io.causeline.agent.trace.code.Libraries;
-import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.Threads;
+import io.causeline.recorder.fields.StoredField;
+import java.lang.StackWalker.StackFrame;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A call of {@code Runnable.run} in a library that the agent has no hooks for. It may be the loop
  * of a pool, such as a servlet container's. A thread that comes back to it has then ended a task,
@@ -93,12 +94,15 @@ public final class TaskLoop {
     }
   }
 
-  /** A library's only thread may promise to keep its tasks in order, or strangers may meet on it. */
+  /**
+   * A library's only thread may promise to keep its tasks in order, or strangers may meet on it.
+   */
   private static void beginAnother(Calls calls, boolean hasSeveralThreads) {
     Frames stack = Frames.current();
     Frame last = stack.top();
     if (calls.start == null && !last.isBareThread()) {
-      // A server's requests come after its start. An actor that first needed a thread is a stranger.
+      // A server's requests come after its start. An actor that first needed a thread is a
+      // stranger.
       Completion start = last.continuation.giving();
       calls.start = start != null && last.continuation.setUp().owner == null ? start : null;
     }
@@ -125,7 +129,9 @@ public final class TaskLoop {
     return Threads.walk(
         frames -> {
           Iterator<StackFrame> callers =
-              frames.dropWhile(it -> it.getClassName().startsWith("io.causeline.agent.")).iterator();
+              frames
+                  .dropWhile(it -> it.getClassName().startsWith("io.causeline.agent."))
+                  .iterator();
           StackFrame call = callers.next();
           calls.own.set(place, Whose.of(call.getDeclaringClass()) == Whose.OWN);
           boolean isLoop = !calls.own.get(place);
