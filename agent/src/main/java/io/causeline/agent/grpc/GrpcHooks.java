@@ -38,6 +38,16 @@ public final class GrpcHooks {
 
   private GrpcHooks() {}
 
+  /** Takes the stamp out of a response's metadata, unless the transport has done so. */
+  static @Nullable String stampFor(Call call, Holder metadata) {
+    if (!call.isStamped()) {
+      return null;
+    }
+    return metadata.causelineHeld() instanceof String taken
+        ? taken
+        : StampHeaders.takeFromGrpc(metadata);
+  }
+
   private static boolean isStatus(Throwable thrown) {
     return thrown.getClass().getName().equals("io.grpc.StatusException");
   }
@@ -131,15 +141,38 @@ public final class GrpcHooks {
     }
   }
 
-  /** A call that fails at once has only trailers. */
+  /** The transport copies headers that it does not expect into the text of its failure. */
+  @Hook(
+      in = "io.grpc.internal.Http2ClientStreamTransportState",
+      method = {"transportHeadersReceived", "transportTrailersReceived"},
+      library = Library.GRPC)
+  public static final class ReceiveHeaders {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder headers) {
+      headers.causelineHold(StampHeaders.takeFromGrpc(headers));
+    }
+  }
+
   @Hook(in = CLIENTS_LISTENER, method = "headersRead", library = Library.GRPC)
   public static final class HearServer {
     @OnMethodEnter
-    public static void enter(@This Object listener, @Argument(0) Object headers) {
+    public static void enter(@This Object listener, @Argument(0) Holder headers) {
       Call call = Calls.heldBy(listener);
       if (call != null) {
         call.noteStatus(Call.OK);
-        call.hear(call.isStamped() ? StampHeaders.takeFromGrpc(headers) : null);
+        call.hear(stampFor(call, headers));
+      }
+    }
+  }
+
+  /** A call that fails at once has only trailers, which its server has sent as headers. */
+  @Hook(in = CLIENTS_LISTENER, method = "closed", arity = 3, library = Library.GRPC)
+  public static final class HearEnd {
+    @OnMethodEnter
+    public static void enter(@This Object listener, @Argument(2) @Nullable Holder trailers) {
+      Call call = Calls.heldBy(listener);
+      if (call != null && trailers != null) {
+        call.hearWhole(stampFor(call, trailers));
       }
     }
   }

@@ -249,6 +249,15 @@ public final class Call {
     }
   }
 
+  /** The same for a response's last part. Its header counts only if nothing was sent after it. */
+  public void hearWhole(@Nullable String header) {
+    Stamped valid =
+        header == null ? null : stamps.read(header, Node.recorder().clusterTag(), stampedRequest);
+    if (valid != null && valid.whole() && heard == null) {
+      heard = valid;
+    }
+  }
+
   /**
    * Notes a response's status. The server has then taken the request, so no later entrance can be
    * that request. But a proxy that gives up waiting may have passed it on.
