@@ -27,6 +27,11 @@ final class Claims {
     claim(first, "may cause", second);
   }
 
+  /** The first causes the second. The records must show that, or leave it open. */
+  static void causesIfKnown(Note first, Note second) {
+    claim(first, "causes or may cause", second);
+  }
+
   /** The first is known not to cause the second, whatever their order is. */
   static void doesNotCause(Note first, Note second) {
     claim(first, "does not cause", second);

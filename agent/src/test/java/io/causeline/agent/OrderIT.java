@@ -331,6 +331,7 @@ class OrderIT {
         switch (claimed) {
           case "is before" -> !found.equals("is not before");
           case "does not cause" -> !found.equals("causes") && !found.equals("may cause");
+          case "causes or may cause" -> found.equals("causes") || found.equals("may cause");
           case "is not known to cause" -> !found.equals("causes");
           default -> false;
         };

@@ -51,6 +51,11 @@ public final class ElementCauses {
     return doubt != null && stamps.length == 0;
   }
 
+  /** Whether the other adds nothing. */
+  public boolean includes(ElementCauses other) {
+    return other == NONE || and(other) == this;
+  }
+
   int count() {
     return stamps.length / 2;
   }

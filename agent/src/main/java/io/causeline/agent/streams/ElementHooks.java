@@ -1,5 +1,6 @@
 package io.causeline.agent.streams;
 
+import java.util.Collection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.fetched.Queries;
@@ -36,6 +37,8 @@ public final class ElementHooks {
   private static final String SUB_OUTLET = STAGE + "$SubSourceOutlet";
   private static final String SINGLE = "stream.impl.fusing.GraphStages$SingleSource";
   private static final String BUFFER = "stream.impl.FixedSizeBuffer$FixedSizeBuffer";
+
+  private static final String ACKED_SINK = "stream.impl.ActorRefBackpressureSinkStage$$anon$1";
 
   private ElementHooks() {}
 
@@ -331,6 +334,35 @@ public final class ElementHooks {
     public static void exit(@This StreamPart buffer) {
       if (buffer.causelineFollowed() instanceof BufferedElements known) {
         known.dropLast();
+      }
+    }
+  }
+
+  /** This sink keeps its elements in a deque of the JDK's. */
+  @Hook(in = ACKED_SINK, method = "onPush", at = "offerLast|offer")
+  public static final class KeepForAnswer {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Collection<?> deque) {
+      BufferedElements.addToOwn(deque.size());
+    }
+  }
+
+  @Hook(in = ACKED_SINK, method = "dequeueAndSend", at = "pollFirst|poll")
+  public static final class SendForAnswer {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Collection<?> deque) {
+      BufferedElements.removeFromOwn(deque.size() - 1);
+    }
+  }
+
+  /** It tells of the end only when it has sent all its elements. */
+  @Hook(in = ACKED_SINK, method = "finish")
+  public static final class EndForAnswer {
+    @OnMethodEnter
+    public static void enter() {
+      StreamStage stage = StreamStage.running();
+      if (stage != null) {
+        stage.take(stage.causesOfEnd());
       }
     }
   }

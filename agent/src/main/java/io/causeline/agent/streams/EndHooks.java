@@ -1,5 +1,8 @@
 package io.causeline.agent.streams;
 
+import static io.causeline.agent.trace.streams.StreamPart.Connection.OUT_CLOSED;
+import static io.causeline.agent.trace.streams.StreamPart.Connection.IN_CLOSED;
+import static io.causeline.agent.trace.streams.StreamPart.Connection.PUSHING;
 import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.Argument;
@@ -16,12 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Carries the causes of a stream's end from stage to stage. A failure is such an end. */
 public final class EndHooks {
   private static final String INTERPRETER = "stream.impl.fusing.GraphInterpreter";
-
-  /** The flags of a connection, as the interpreter has them. */
-  private static final int PUSHING = 4;
-
-  private static final int IN_CLOSED = 16;
-  private static final int OUT_CLOSED = 32;
 
   private static final ElementCauses OF_FAILURE = ElementCauses.unknownBehind("a failure");
 

@@ -17,6 +17,7 @@ public final class BufferedElements {
 
   private BufferedElements(StreamStage stage) {
     this.stage = stage;
+    stage.buffer = this;
   }
 
   /** Notes that an element goes into a buffer that has so many. */
@@ -31,6 +32,23 @@ public final class BufferedElements {
       if (known.stage.result != null && element instanceof Carrier) {
         known.stage.result.reserveIn(known);
       }
+    }
+  }
+
+  /** The same for the running stage's only buffer, which has no added field. */
+  public static void addToOwn(long used) {
+    StreamStage stage = StreamStage.running();
+    if (stage != null) {
+      BufferedElements own = stage.buffer == null ? new BufferedElements(stage) : stage.buffer;
+      own.keepLatest(used);
+      own.causes.add(stage.causesOfBuffered(null));
+    }
+  }
+
+  public static void removeFromOwn(long left) {
+    StreamStage stage = StreamStage.running();
+    if (stage != null && stage.buffer != null) {
+      stage.buffer.remove(null, left);
     }
   }
 
@@ -57,19 +75,29 @@ public final class BufferedElements {
     }
   }
 
+  /** Notes that an overflow has dropped the newest. */
   public void dropLast() {
-    causes.pollLast();
+    stage.end.keep(causes.pollLast());
+  }
+
+  /** Notes that the stage's end may overtake all that are here. */
+  void keepForEnd() {
+    causes.forEach(stage.end::keep);
+  }
+
+  boolean isEmpty() {
+    return causes.isEmpty();
   }
 
   void replaceLast(ElementCauses more) {
-    dropLast();
+    causes.pollLast();
     causes.add(more);
   }
 
   /** A buffer that overflows may drop its oldest elements, or all. */
   private void keepLatest(long count) {
     while (causes.size() > count) {
-      causes.remove();
+      stage.end.keep(causes.remove());
     }
   }
 }

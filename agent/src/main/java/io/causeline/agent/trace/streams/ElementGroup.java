@@ -41,6 +41,12 @@ final class ElementGroup {
     }
   }
 
+  /** Those of the elements that it has gathered so far. */
+  ElementCauses unsent() {
+    ElementCauses all = Objects.requireNonNullElse(earlier, ElementCauses.NONE);
+    return latest == null ? all : actor.both(all, latest);
+  }
+
   /** Returns the causes of the group that is given out. */
   ElementCauses close() {
     if (earlier == null || !StreamSources.holdsPending(logic)) {

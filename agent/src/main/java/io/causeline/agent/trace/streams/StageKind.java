@@ -20,7 +20,7 @@ enum StageKind {
       Broadcast Balance UnzipWith[0-9]+ MergeHub BroadcastHub PartitionHub BoundedSourceQueueStage
       FailedConcat Switch FutureFlow SetupFlowStage SetupSourceStage LazySource
       RestartWithBackoff(Source|Flow|Sink) GraphStages.FutureFlattenSource
-      ActorRefBackpressureSinkStage QueueSink FastForwardingFilter
+      QueueSink FastForwardingFilter
       HttpEntity.Limitable StreamUtils.DelayCancellationStage \\S*OneHundredContinueStage
       (External)?(Plain|Committable|Transactional)(Sub)?Source(StageLogic)?
       (Transactional)?SourceWithOffsetContext
@@ -30,8 +30,14 @@ enum StageKind {
   /** It passes elements on, or is a sink. What it does at its input's end comes of them all. */
   CONCLUDES(
       """
-      GraphStages.(TerminationWatcher|IgnoreSink) ActorRefSinkStage HeadOptionStage TakeLastStage
+      GraphStages.(TerminationWatcher|IgnoreSink) ActorRefSinkStage TakeLastStage
       CountSink"""),
+  /** Its result is its first element, or else its input's end. */
+  TAKES_FIRST("HeadOptionStage"),
+
+  /** It sends an actor each element, and at last the end, when that has answered the one before. */
+  AWAITS_ANSWERS("ActorRefBackpressureSinkStage"),
+
   /** It passes elements on, and then gives out some that are as a fixed source's. */
   APPENDS("(Single|Iterable|Repeat)Concat"),
   /** It keeps its latest element, or the parts of that, until they are asked for. */
@@ -82,6 +88,8 @@ enum StageKind {
   private static final ClassFacts<Boolean> DIVIDES = among("Partition|Balance|WireTap");
   private static final ClassFacts<Boolean> REPLACES = among("OrElse|RecoverWith");
 
+  private static final ClassFacts<Boolean> SUBSTREAMS_SOURCE = among("SubSource");
+
   private final Pattern classes;
 
   StageKind(String names) {
@@ -108,6 +116,10 @@ enum StageKind {
   /** Whether it may give out another source's elements only because of how its input has ended. */
   static boolean replaces(Object logic) {
     return REPLACES.get(logic.getClass());
+  }
+
+  static boolean isSubstreamsSource(Object logic) {
+    return SUBSTREAMS_SOURCE.get(logic.getClass());
   }
 
   private static ClassFacts<Boolean> among(String names) {
@@ -139,7 +151,7 @@ enum StageKind {
 
   /** Whether what it does at its input's end is known to have the causes of a {@link StreamEnd}. */
   boolean actsOnEnd() {
-    return this == CONCLUDES || folds();
+    return this == CONCLUDES || this == TAKES_FIRST || this == AWAITS_ANSWERS || folds();
   }
 
   /** Whether it is a source that ends for the element or the callback in hand. */

@@ -53,6 +53,9 @@ public final class StreamActor extends ElementRecorder implements RunsStream {
   private @Nullable ElementCauses latest;
   private long latestsTurn;
 
+  /** How many of its stages have given out an element after dropping another. */
+  volatile int dropping;
+
   private StreamActor(TracedActor traced) {
     super(Node.recorder());
     this.traced = traced;
@@ -77,6 +80,11 @@ public final class StreamActor extends ElementRecorder implements RunsStream {
     actor.connection = connection;
     actor.body = body;
     return actor;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Other streams only read it.
+  void noteDropping() {
+    dropping++;
   }
 
   public synchronized ServedConnection serve() {

@@ -21,11 +21,21 @@ final class StreamEnd {
 
   private ElementCauses kept = NONE;
   private @Nullable ElementCauses keptLast;
+  private ElementCauses requests = NONE;
 
   /** The latest element, until it is passed on. */
   private @Nullable ElementCauses owed;
 
   private @Nullable ElementCauses latestEnd;
+
+  /** What it had kept when it first gave an element out, and when it last did. */
+  private @Nullable ElementCauses beforeFirst;
+
+  private ElementCauses beforeLatest = NONE;
+  private boolean hasReleasedLatest;
+
+  /** Whether it has given out an element that lacks some of those causes. */
+  private boolean hasLeftOut;
 
   StreamEnd(StreamActor actor, boolean mayRecord) {
     this.actor = actor;
@@ -45,13 +55,71 @@ final class StreamEnd {
   }
 
   /** What is passed on from now on is not the latest element. */
-  void keepLatest() {
+  private void keepLatest() {
     keep(owed);
+    owed = null;
+  }
+
+  /** The same for what a callback has brought to a source, which never was in the stream. */
+  void keepLatestAsRequest() {
+    if (owed != null && (mayRecord || requests.isComplete())) {
+      requests = mayRecord ? actor.both(requests, owed) : requests.andIfFew(owed);
+    }
     owed = null;
   }
 
   void passOn() {
     owed = null;
+  }
+
+  /**
+   * Notes that it gives out an element; see {@link EarlierElements}.
+   *
+   * @param forEnd whether its input's end has released that one
+   */
+  void giveOut(ElementCauses element, boolean forEnd) {
+    ElementCauses before = forEnd ? causes() : kept;
+    if (beforeFirst == null) {
+      beforeFirst = before;
+    }
+    beforeLatest = before;
+    hasReleasedLatest = forEnd;
+    if (before != NONE && !hasLeftOut && !element.includes(before)) {
+      leaveOut();
+    }
+  }
+
+  void leaveOut() {
+    if (!hasLeftOut) {
+      hasLeftOut = true;
+      actor.noteDropping();
+    }
+  }
+
+  boolean hasLeftOut() {
+    return hasLeftOut;
+  }
+
+  ElementCauses beforeFirst() {
+    return beforeFirst == null ? NONE : beforeFirst;
+  }
+
+  /** Whether its input's end has released its latest element. */
+  boolean hasReleasedLatest() {
+    return hasReleasedLatest;
+  }
+
+  ElementCauses beforeLatest() {
+    return beforeLatest;
+  }
+
+  ElementCauses kept() {
+    return kept;
+  }
+
+  /** The elements that it has not passed on, with the latest. */
+  ElementCauses dropped() {
+    return owed == null ? kept : actor.both(kept, owed);
   }
 
   void addInputsEnd(ElementCauses end) {
@@ -64,7 +132,7 @@ final class StreamEnd {
   }
 
   ElementCauses causes() {
-    ElementCauses all = owed == null ? kept : actor.both(kept, owed);
+    ElementCauses all = actor.both(dropped(), requests);
     return latestEnd == null ? all : actor.both(all, latestEnd);
   }
 

@@ -14,6 +14,12 @@ public interface StreamPart {
 
   /** What joins one stage's outlet to another's inlet. */
   interface Connection extends StreamPart {
+    // Some of the interpreter's flags.
+    int PUSHING = 4;
+    int IN_CLOSED = 16;
+    int OUT_CLOSED = 32;
+    int IN_FAILED = 64;
+
     /** Pekko 2 lets go of a stage that has ended. */
     @Nullable StreamPart causelineUpstream();
 
@@ -21,6 +27,10 @@ public interface StreamPart {
 
     /** The interpreter's flags. */
     int causelineState();
+
+    default boolean hasFailed() {
+      return (causelineState() & IN_FAILED) != 0;
+    }
 
     /** The causes of its end. That may have to wait for its last element to be taken. */
     @Nullable Object causelineEnd();

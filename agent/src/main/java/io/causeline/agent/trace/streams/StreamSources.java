@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.streams;
 
+import org.jspecify.annotations.Nullable;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Loaders;
@@ -191,6 +192,23 @@ final class StreamSources {
     return nameOf(source).equals("stream.impl.JavaStreamSource")
         || holds(source, "createIterator", maker -> !isKnownFunction(maker))
         || holds(source, "elements", StreamSources::makesIterator);
+  }
+
+  /** The stage that feeds a boundary or a substream's source, or null if that cannot be told. */
+  static @Nullable StreamStage stageBehind(Object source) {
+    StreamStage[] found = {null};
+    Predicate<Object> isStage =
+        logic -> {
+          if (logic instanceof StreamPart part && part.causelineFollowed() instanceof StreamStage it) {
+            found[0] = it;
+          }
+          return found[0] != null;
+        };
+    Predicate<Object> callsStage = callback -> holds(callback, "$outer", isStage);
+    boolean isFound =
+        holds(source, "publisher", publisher -> holds(publisher, "boundary", isStage))
+            || holds(source, "$outer", stage -> holds(stage, "externalCallback", callsStage));
+    return isFound ? found[0] : null;
   }
 
   private static boolean makesIterator(Object elements) {

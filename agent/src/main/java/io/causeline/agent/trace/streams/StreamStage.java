@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.streams;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.causeline.recorder.ElementCauses.NONE;
 import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
@@ -23,6 +25,7 @@ public final class StreamStage {
               Framework.nameOf(type).matches(".*ActorSubscriberMessage\\$On(Complete\\$|Error)"));
 
   final StreamActor actor;
+  final Object logic;
   private final StageKind kind;
 
   /**
@@ -51,7 +54,18 @@ public final class StreamStage {
   /** Those that an input's end may add to later elements, if it may. */
   private final @Nullable ElementCauses ofEarlierEnd;
 
-  private final StreamEnd end;
+  final StreamEnd end;
+
+  /** Null until it has buffered an element. */
+  @Nullable BufferedElements buffer;
+
+  private boolean takesFromSubstreams;
+
+  /** Null until one has ended. */
+  private @Nullable List<StreamPart> endedInputs;
+
+  /** For a boundary, the actor that sends it elements, once that is known. */
+  private @Nullable StreamActor upstream;
   private @Nullable ElementGroup group;
   private final @Nullable Window window;
   private final @Nullable ArrayDeque<ElementCauses> boundary;
@@ -60,6 +74,7 @@ public final class StreamStage {
   private StreamStage(
       StreamActor actor, Object logic, StageKind kind, ElementCauses start, boolean isGathered) {
     this.actor = actor;
+    this.logic = logic;
     this.kind = kind;
     this.start = start;
     held =
@@ -127,10 +142,25 @@ public final class StreamStage {
       end.keepAlways(untaken);
     }
     end.addInputsEnd(causes);
+    endedInputs = endedInputs == null ? new ArrayList<>(1) : endedInputs;
+    endedInputs.add(input);
     isOnEnd = true;
+    if (input instanceof StreamPart.Connection it && it.hasFailed()) {
+      keepUnsent();
+    }
     if (kind.actsOnEnd()
         || (kind == StageKind.FORWARDS && !StreamSources.hasOutsideSubscriber(logic))) {
       take(causesOfEnd());
+    }
+  }
+
+  /** A failure overtakes the elements that wait in a buffer or a group. */
+  private void keepUnsent() {
+    if (buffer != null) {
+      buffer.keepForEnd();
+    }
+    if (group != null) {
+      end.keepAlways(group.unsent());
     }
   }
 
@@ -168,6 +198,13 @@ public final class StreamStage {
     enter();
     Objects.requireNonNull(boundary)
         .add(!isRunning() ? UNKNOWN : own != null ? own : actor.ofStep());
+    if (upstream == null && !end.hasLeftOut()) {
+      StreamStage sender = StreamSources.stageBehind(logic);
+      upstream = sender == null ? null : sender.actor;
+    }
+    if (upstream == null || upstream.dropping > 0) {
+      end.leaveOut();
+    }
   }
 
   /** The same for the stream's end. */
@@ -189,6 +226,7 @@ public final class StreamStage {
   /** Notes that it takes the element of a connection, or of a substream's inlet. */
   public void grab(StreamPart from) {
     ElementCauses causes = StreamActor.takeFrom(from);
+    takesFromSubstreams |= !(from instanceof StreamPart.Connection);
     if (!isRunning()) {
       causes = UNKNOWN;
     } else if (kind == StageKind.KEEPS_STATE) {
@@ -209,7 +247,7 @@ public final class StreamStage {
     held = causes;
     hasGrabbed = true;
     owesElement = true;
-    takeNew(causes);
+    takeNew(kind == StageKind.TAKES_FIRST ? EarlierElements.add(causes, this, true) : causes);
   }
 
   /** Notes that it has let an element go without taking it, as {@code drop} does. */
@@ -251,18 +289,58 @@ public final class StreamStage {
   /** Takes its end in hand, and returns what was there before. */
   public @Nullable ElementCauses takeEnd() {
     ElementCauses before = actor.inHand();
-    take(causesOfEnd());
+    take(causesOfEnd(false));
     return before;
   }
 
-  /** The causes of the end that it now gives to an outlet or a substream. */
+  /** The causes of the end that it now gives to an outlet. */
   public ElementCauses causesOfEnd() {
+    return causesOfEnd(true);
+  }
+
+  private ElementCauses causesOfEnd(boolean ofWholeStream) {
     ElementCauses inHand =
         isRunning() && (hasGrabbed || kind.endsByItself()) ? actor.inHand() : null;
     if (inHand != null) {
-      return actor.both(end.causes(), inHand);
+      return EarlierElements.add(actor.both(end.causes(), inHand), this, ofWholeStream);
+    } else if (!isRunning() || !end.hasInputEnded()) {
+      return UNKNOWN;
     }
-    return isRunning() && end.hasInputEnded() ? end.causes() : UNKNOWN;
+    // A zip ends with one input, while the others are open.
+    return EarlierElements.add(end.causes(), this, false);
+  }
+
+  boolean hasTakenEndOf(StreamPart input) {
+    return endedInputs != null && endedInputs.contains(input);
+  }
+
+  boolean takesFromSubstreams() {
+    return takesFromSubstreams;
+  }
+
+  boolean folds() {
+    return kind.folds();
+  }
+
+  /** Whether it may have taken an element after the one that it last gave out. */
+  boolean hasReadAhead() {
+    return owesElement
+        || kind == StageKind.AWAITS_CALLBACK
+        || (buffer != null && !buffer.isEmpty())
+        || (group != null && group.latest() != null);
+  }
+
+  /**
+   * All that may have come before an element, and is no cause of that.
+   *
+   * @param fromHere whether it has given that one out, so that the one in hand is a later one
+   */
+  ElementCauses leftOut(boolean fromHere) {
+    if (boundary != null) {
+      return end.hasLeftOut() ? UNKNOWN : NONE;
+    }
+    boolean waitedForEnd = (group != null || window != null) && end.hasInputEnded();
+    return waitedForEnd ? end.causes() : fromHere ? end.kept() : end.dropped();
   }
 
   /** Whether a failure now is for what it has just been given, and not for a timer or a future. */
@@ -273,6 +351,14 @@ public final class StreamStage {
   /** Notes that it gives out an element, and returns that one's causes. */
   public ElementCauses push(@Nullable Object element) {
     boolean appends = kind == StageKind.APPENDS && !owesElement;
+    ElementCauses causes = causesOfPushed(element, appends);
+    if (!kind.folds()) {
+      end.giveOut(causes, isOnEnd || appends);
+    }
+    return causes;
+  }
+
+  private ElementCauses causesOfPushed(@Nullable Object element, boolean appends) {
     owesElement = false;
     passOn();
     if (appends) {
@@ -349,6 +435,7 @@ public final class StreamStage {
     passOn();
     boolean first = substream.causelineFollowed() != null;
     ElementCauses causes = first ? StreamActor.takeFrom(substream) : held;
+    end.giveOut(causes, false);
     if (kind == StageKind.SPLITS && actor.inHand() == null) {
       take(causes);
     }
@@ -358,7 +445,7 @@ public final class StreamStage {
   void leave(@Nullable ElementCauses inHand) {
     if (kind == StageKind.RECEIVES) {
       // A callback that has brought no element may have asked for the end.
-      end.keepLatest();
+      end.keepLatestAsRequest();
     } else if (inHand != null && hasGrabbed) {
       held = kind.keepsResults() && result != null ? result.causesSoFar() : held;
       end.updateLatest(kind.keepsResults() ? held : inHand);
