@@ -1,5 +1,12 @@
 package testapp;
 
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.ArrayBlockingQueue;
+import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -70,6 +77,8 @@ public final class KafkaApp {
             app.malformed();
             app.lateReaders();
             app.queueValues();
+          app.showValues();
+          app.commitAfterCallbacks();
             app.lookAndStash();
             app.waits();
             app.sameNames();
@@ -334,6 +343,101 @@ public final class KafkaApp {
           queue.drainTo(new ArrayList<>(), 1);
           Errand.run(system, "after the next value", () -> {});
         });
+  }
+
+  private interface Look {
+    void into(BlockingQueue<Object> queue);
+  }
+
+  /** Each way to be shown a queue's value. The step "shown by X" follows it. */
+  private void showValues() {
+    Map<String, Look> ways =
+        Map.of(
+            "peek", queue -> requireNonNull(queue.peek()),
+            "an iterator", queue -> queue.iterator().next(),
+            "forEach", queue -> queue.forEach(value -> {}),
+            "a stream", queue -> queue.stream().forEach(value -> {}),
+            "toArray", queue -> requireNonNull(queue.toArray()),
+            "removeIf", queue -> queue.removeIf(value -> true));
+    Map<String, BlockingQueue<Object>> queues =
+        Map.of(
+            "linked", new LinkedBlockingQueue<>(),
+            "array", new ArrayBlockingQueue<>(9),
+            "deque", new LinkedBlockingDeque<>(),
+            "priority", new PriorityBlockingQueue<>(),
+            "transfer", new LinkedTransferQueue<>());
+    var record = new AtomicReference<ConsumerRecord<String, String>>();
+    Errand.run(system, "poll to show", () -> record.set(poll("batch").iterator().next()));
+    queues.forEach(
+        (kind, queue) ->
+            ways.forEach(
+                (way, look) -> {
+                  queue.clear();
+                  Errand.run(system, "put", () -> queue.add(requireNonNull(record.get()).value()));
+                  showBy(way + " of " + kind, () -> look.into(queue));
+                }));
+    var transfers = new LinkedTransferQueue<Object>();
+    Semaphore taken = new Semaphore(0);
+    new Thread(() -> { showBy("transfer", () -> awaitValue(transfers)); taken.release(); }).start();
+    Errand.run(
+        system,
+        "transfer",
+        () -> {
+          while (!transfers.tryTransfer(requireNonNull(record.get()).value())) {
+            Thread.yield();
+          }
+        });
+    Errand.await(taken, 1);
+    BlockingQueue<Object> bytes = new LinkedBlockingQueue<>();
+    Errand.run(
+        system,
+        "put bytes",
+        () -> {
+          try (var consumer = new KafkaConsumer<>(settings(), IN, new ByteArrayDeserializer())) {
+            consumer.assign(List.of(new TopicPartition("batch", 0)));
+            consumer.seek(new TopicPartition("batch", 0), 0);
+            bytes.add(consumer.poll(Duration.ofSeconds(60)).iterator().next().value());
+          }
+        });
+    showBy("bytes", bytes::remove);
+  }
+
+  private static void awaitValue(BlockingQueue<Object> queue) {
+    try {
+      queue.take();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void showBy(String way, Runnable look) {
+    Errand.run(
+        system,
+        "look",
+        () -> {
+          look.run();
+          Errand.run(system, "shown by " + way);
+        });
+  }
+
+  /** A commit leaves after the callbacks, whether they have run before it begins or not. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The commit waits.
+  private void commitAfterCallbacks() {
+    for (String way : List.of("flushed", "lingering")) {
+      String topic = "called-" + way;
+      try (var producer = producer("transactional.id", topic)) {
+        producer.initTransactions();
+        producer.beginTransaction();
+        Callback callback = (metadata, failure) -> Errand.run(system, "callback of " + way);
+        Errand.run(system, "send", () -> producer.send(new ProducerRecord<>(topic, way), callback));
+        if (way.equals("flushed")) {
+          Errand.run(system, "flush", producer::flush);
+        }
+        Errand.run(system, "end", producer::commitTransaction);
+      }
+      var records = poll(topic, "isolation.level", "read_committed");
+      Errand.run(system, "take", () -> records.forEach(record -> read("after commit ", record)));
+    }
   }
 
   private void lookAndStash() {

@@ -1,5 +1,7 @@
 package io.causeline.agent;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.Transcript.Entry;
@@ -107,6 +109,25 @@ class KafkaIT {
     assertThat(run.before(last))
         .filteredOn(it -> it.kind() == RecordKind.STEP && "stashed".equals(it.fields().get("id")))
         .hasSize(1);
+  }
+
+  @Test
+  void whoeverIsShownAQueuesValueReadsItsRecord() {
+    List<String> ways = new ArrayList<>(List.of("transfer", "bytes"));
+    for (String way : List.of("peek", "an iterator", "forEach", "a stream", "toArray", "removeIf")) {
+      Stream.of("linked", "array", "deque", "priority", "transfer")
+          .forEach(queue -> ways.add(way + " of " + queue));
+    }
+
+    assertThat(ways)
+        .allSatisfy(
+            way -> assertThat(writesBefore(run, "shown by " + way)).containsExactly("write first"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"flushed", "lingering"})
+  void aReaderOfWhatIsCommittedFollowsTheCallbacks(String way) {
+    assertThat(run.before("read after commit " + way)).containsAll(run.before("callback of " + way));
   }
 
   @Test

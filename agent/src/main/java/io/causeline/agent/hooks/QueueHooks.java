@@ -1,5 +1,7 @@
 package io.causeline.agent.hooks;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.fetched.QueuedValues;
 import io.causeline.agent.trace.tasks.Discards;
@@ -71,7 +73,7 @@ public final class QueueHooks {
 
   @Hook(
       in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY},
-      method = {"put", "offer", "TransferQueue#add"})
+      method = {"put", "offer", "TransferQueue#add", "TransferQueue#transfer", "TransferQueue#tryTransfer"})
   public static class Put {
     @OnMethodEnter
     public static void enter(@This Object queue, @Argument(0) @Nullable Object element) {
@@ -108,6 +110,71 @@ public final class QueueHooks {
       in = DEQUE,
       method = {"removeFirstOccurrence", "removeLastOccurrence"})
   public static final class RemoveOccurrence extends RemoveOne {}
+
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY, DEQUE},
+      method = {"Queue#peek", "Deque#peekFirst", "Deque#peekLast"})
+  public static final class Peek {
+    @OnMethodExit
+    public static void exit(@This Object queue, @Return @Nullable Object element) {
+      QueuedValues.taken(queue, element);
+    }
+  }
+
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY, DEQUE},
+      method = "toArray")
+  public static final class Copy {
+    @OnMethodExit
+    public static void exit(@This Object queue, @Return Object @Nullable [] elements) {
+      QueuedValues.takenAll(queue, elements);
+    }
+  }
+
+  /** A delay queue's uses its iterator. */
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DEQUE},
+      method = "forEach")
+  public static final class VisitAll {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Consumer<Object> enter(
+        @This Object queue, @Argument(0) @Nullable Consumer<Object> visitor) {
+      return QueuedValues.visit(queue, visitor);
+    }
+  }
+
+  /** The other queues' streams use their iterators. */
+  @Hook(
+      in = {
+        ARRAY + "$Itr",
+        LINKED + "$Itr",
+        PRIORITY + "$Itr",
+        TRANSFER + "$Itr",
+        DEQUE + "$AbstractItr",
+        LINKED + "$LBQSpliterator",
+        PRIORITY + "$PBQSpliterator",
+        TRANSFER + "$LTQSpliterator",
+        DEQUE + "$LBDSpliterator"
+      },
+      method = {"forEachRemaining", "Spliterator#tryAdvance"})
+  public static final class VisitRest {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Consumer<Object> enter(
+        @FieldValue("this$0") Object queue, @Argument(0) @Nullable Consumer<Object> visitor) {
+      return QueuedValues.visit(queue, visitor);
+    }
+  }
+
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DEQUE},
+      method = "removeIf")
+  public static final class TestAll {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Predicate<Object> enter(
+        @This Object queue, @Argument(0) @Nullable Predicate<Object> test) {
+      return QueuedValues.test(queue, test);
+    }
+  }
 
   /** A transfer queue drains by {@code poll}. A bad target is left for the queue to refuse. */
   @Hook(
@@ -156,8 +223,9 @@ public final class QueueHooks {
       method = "next")
   public static final class Iterate {
     @OnMethodExit
-    public static void exit(@Return @Nullable Object element) {
+    public static void exit(@FieldValue("this$0") Object queue, @Return @Nullable Object element) {
       Discards.iterated(element);
+      QueuedValues.taken(queue, element);
     }
   }
 

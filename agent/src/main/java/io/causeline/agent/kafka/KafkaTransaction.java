@@ -1,5 +1,11 @@
 package io.causeline.agent.kafka;
 
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.SetUp;
+
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.kafka.KafkaWrite.Placement;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.core.Frame;
@@ -14,21 +20,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A producer's open transaction. Whoever reads only what is committed comes after the commit as
- * well as after the send, so the commit is one more write for each batch.
+ * well as after the send, so the commit is one more write for each batch. The client lets it leave
+ * only when the callbacks of all the transaction's sends have ended.
  */
 final class KafkaTransaction {
   private static final int BATCHES_MAX = 1024;
 
   private record Batch(String topic, Placement commit) {}
 
-  /** The batches that were stored before the commit began. */
+  /** The batches that were stored, and whose commit is not recorded yet. */
   private final List<Batch> batches = new ArrayList<>();
 
   /** Whether some batch's commit has no position, so that one exit stands for all such. */
   private boolean hasExit;
 
   /** The send with which the commit began. */
-  private @Nullable OwnCarrier commit;
+  private @Nullable SetUp commit;
+
+  /** How many sends have a callback that has yet to end. */
+  private int unanswered;
+
+  private final Pools.Work callbacks = new Pools.Work();
+
+  synchronized void sent() {
+    unanswered++;
+  }
 
   /**
    * Notes that a broker has stored a batch. Only then is it known where that begins, since the
@@ -36,33 +52,44 @@ final class KafkaTransaction {
    */
   synchronized void stored(String topic, Placement ofCommit) {
     if (ofCommit.position() == 0 || batches.size() == BATCHES_MAX) {
-      if (commit != null && !hasExit) {
-        writeAfter(commit, null, Placement.UNKNOWN);
-      }
       hasExit = true;
-    } else if (commit != null) {
-      writeAfter(commit, topic, ofCommit);
     } else {
       batches.add(new Batch(topic, ofCommit));
+    }
+  }
+
+  /** Notes that a send's callback has ended. The end is null if it has done nothing. */
+  synchronized void answered(Pools.@Nullable Work end) {
+    if (end != null) {
+      callbacks.addAll(end);
+    }
+    if (--unanswered == 0 && commit != null) {
+      Frame frame = Continuation.begin(commit);
+      try {
+        writeIn(frame);
+      } finally {
+        Frame.leave(frame);
+      }
     }
   }
 
   /** Notes that the running code is about to commit it. */
   synchronized void commit() {
     Frame frame = Frames.current().top();
-    batches.forEach(batch -> KafkaWrite.record(frame, batch.topic, batch.commit));
-    batches.clear();
     hasExit |= !Library.KAFKA.isUnderstood();
-    if (hasExit) {
-      KafkaWrite.record(frame, null, Placement.UNKNOWN);
+    if (unanswered == 0) {
+      writeIn(frame);
     }
-    commit = new OwnCarrier();
-    frame.sendBuiltIn(BuiltIn.REQUEST, commit);
+    commit = SetUp.callback();
   }
 
-  private static void writeAfter(OwnCarrier commit, @Nullable String topic, Placement at) {
-    OwnCarrier write = new OwnCarrier();
-    Crossings.writeAfter(commit, Transport.KAFKA, topic, 0, write);
-    KafkaWrite.place(write, at);
+  private void writeIn(Frame frame) {
+    callbacks.awaited();
+    batches.forEach(batch -> KafkaWrite.record(frame, batch.topic, batch.commit));
+    batches.clear();
+    if (hasExit) {
+      hasExit = false;
+      KafkaWrite.record(frame, null, Placement.UNKNOWN);
+    }
   }
 }

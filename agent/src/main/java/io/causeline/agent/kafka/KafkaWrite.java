@@ -41,6 +41,9 @@ public final class KafkaWrite extends OwnCarrier {
     forFlush = producer.callbackEnds();
     Crossings.write(Frames.current().top(), Transport.KAFKA, topic, 0, this);
     setUp = SetUp.callback();
+    if (transaction != null) {
+      transaction.sent();
+    }
   }
 
   /** Records a write whose placement is known already. With no topic, it may be to any. */
@@ -69,6 +72,9 @@ public final class KafkaWrite extends OwnCarrier {
       }
     } finally {
       Frame.leave(frame);
+      if (transaction != null) {
+        transaction.answered(callbackEnd);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.fetched;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values of Kafka records that their reader has put in one of the JDK's blocking queues.
- * Whoever takes one out reads its record, as if the record itself had been queued.
+ * Whoever takes one out, or is shown it, reads its record, as if the record itself had been queued.
  */
 public final class QueuedValues {
   /** In place of the record, for a value that may have come from elsewhere too. */
@@ -29,7 +31,7 @@ public final class QueuedValues {
           type ->
               Enum.class.isAssignableFrom(type)
                   || type == Boolean.class
-                  || Reflect.instanceFields(type).isEmpty());
+                  || (!type.isArray() && Reflect.instanceFields(type).isEmpty()));
 
   /** Spares the queues of a JVM that reads no Kafka. */
   private static volatile boolean inUse;
@@ -86,7 +88,46 @@ public final class QueuedValues {
     if (source instanceof Element record) {
       record.look();
     } else if (source != null) {
-      Waits.follow(Frames.current().top(), Completion.UNKNOWN);
+      Waits.join(Frames.current().top(), Completion.UNKNOWN);
+    }
+  }
+
+  /** Notes that the running code is given these, which were in the queue. */
+  public static void takenAll(Object queue, Object @Nullable [] values) {
+    if (values != null && hasHadAny(queue)) {
+      for (Object value : values) {
+        taken(queue, value);
+      }
+    }
+  }
+
+  /** What stands in for a function that is given the queue's values, or null if none is needed. */
+  public static @Nullable Consumer<Object> visit(Object queue, @Nullable Consumer<Object> visitor) {
+    if (visitor == null || !hasHadAny(queue)) {
+      return null;
+    }
+    return value -> {
+      takenSafely(queue, value);
+      visitor.accept(value);
+    };
+  }
+
+  /** The same for a test. */
+  public static @Nullable Predicate<Object> test(Object queue, @Nullable Predicate<Object> test) {
+    if (test == null || !hasHadAny(queue)) {
+      return null;
+    }
+    return value -> {
+      takenSafely(queue, value);
+      return test.test(value);
+    };
+  }
+
+  private static void takenSafely(Object queue, Object value) {
+    try {
+      taken(queue, value);
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
     }
   }
 
