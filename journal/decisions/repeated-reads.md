@@ -20,7 +20,7 @@ Only the last was built.
 
 ## The design
 
-The record has the mark of a read and the kind of a wait, so no format changes. It causes nothing, and the slices' short cuts take it for any other wait. Plain order crosses there.
+The record has the mark of a read and the kind of a wait, so no format changes. It is no sure cause ([but may be one](../bugs/services/record-from-a-queue-is-no-cause.md)), and the slices' short cuts take it for any other wait. Plain order crosses there.
 
 A `through` first searches without such reads, so a flow that holds costs no more than before. If that says no, and has met one, it searches with them, and looks at those on the path:
 

@@ -155,11 +155,11 @@ class CrossingsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "queue, 17, HVHVH",
+    "queue, 17, H?H?H",
     "queue, 16, VVVVV",
     "message, 17, HHHHH",
     "stranger, 17, HHHHV",
-    "state, 17, HVHV?"
+    "state, 17, H?H??"
   })
   void aRepeatedReadOrdersButSkipsNobodyWhoPassedTheRecordOn(
       String way, long offset, String verdicts) throws RuleException {

@@ -63,7 +63,13 @@ final class Services {
 
   static BiConsumer<Recorder, Context> stores(long number) {
     return (recorder, in) ->
-        recorder.crossings().awaitedWriting(in, new JournalState(number, PROOF));
+        recorder.crossings().awaitedWriting(in, new JournalState(number, PROOF), 0);
+  }
+
+  /** One event of an atomic write that has several. */
+  static BiConsumer<Recorder, Context> stores(long number, long last) {
+    return (recorder, in) ->
+        recorder.crossings().awaitedWriting(in, new JournalState(number, PROOF), last);
   }
 
   static BiConsumer<Recorder, Context> persists(Object event, long number, Sent write) {

@@ -50,7 +50,7 @@ public final class CrossingRecorder {
     leaveStamp(context, activity);
   }
 
-  /** Puts what follows after the write of an element that this node has read before. No cause. */
+  /** Puts what follows after the write of an element that this node has read before. */
   public void readAgain(Context context, Read read) {
     recordWriter.take(
         context, reader(context), RecordKind.WAIT, new Taken(read, true), Stamp.NONE, 0);
@@ -109,10 +109,14 @@ public final class CrossingRecorder {
     }
   }
 
-  /** Records that the running actor is about to write an event, which it will have confirmed. */
-  public void awaitedWriting(Context context, JournalState event) {
+  /**
+   * Records that the running actor is about to write an event, which it will have confirmed.
+   *
+   * @param last the state after its atomic write, or 0 if it is alone in that
+   */
+  public void awaitedWriting(Context context, JournalState event, long last) {
     recordWriter.ties.hostEntity();
-    aside(context, new Numbers(Mark.AWAITED_WRITING, true, event.state(), event.writer(), 0));
+    aside(context, new Numbers(Mark.AWAITED_WRITING, true, event.state(), event.writer(), last));
     Recorder.noteWriting(context.current());
   }
 

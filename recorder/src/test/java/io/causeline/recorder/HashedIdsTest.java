@@ -91,7 +91,7 @@ class HashedIdsTest {
     JournalState event = new JournalState(71, 5);
     node.recorder().step(context, customer, "tick", 0, 0);
     node.recorder().journal(context, Mark.WRITING, event);
-    node.recorder().crossings().awaitedWriting(context, event);
+    node.recorder().crossings().awaitedWriting(context, event, 0);
     node.recorder().crossings().confirmed(context, event, WriteOutcome.ONCE, 1);
     Object position = query().fields().get("position");
 

@@ -23,8 +23,11 @@ public enum Mark {
    */
   PLACED("placed", "position", "proof", "outcome", "writeClock", "producer", "topicId"),
 
-  /** A {@link #WRITING} that will get a {@link #CONFIRMED}. */
-  AWAITED_WRITING("writing", "state", "writer", "age"),
+  /**
+   * A {@link #WRITING} that will get a {@link #CONFIRMED}. The events of an atomic write that has
+   * several all name the state of its last.
+   */
+  AWAITED_WRITING("writing", "state", "writer", "last"),
 
   /**
    * An aside directly after an event's {@code persists}. That event comes before the queries that
@@ -37,7 +40,7 @@ public enum Mark {
    * position and proof. A call's has no position, and has a cause only if a stamp came with it. The
    * age is in milliseconds. A response gives a clock from before its request left. A call's offset
    * is the clock that its {@link #WRITE}s give, if that is sure. As a wait, it repeats an earlier
-   * read of its node, and causes nothing.
+   * read of its node, and is no sure cause.
    */
   READ(
       "read",

@@ -20,6 +20,24 @@ public final class DeliveryHooks {
 
   private DeliveryHooks() {}
 
+  /** Each controller's set-up names its logger. The application's own may have returned it. */
+  @Hook(
+      in = {
+        "actor.typed.delivery.internal.ProducerControllerImpl$",
+        "actor.typed.delivery.internal.ConsumerControllerImpl$",
+        PULLING,
+        SHARDING,
+        "cluster.sharding.typed.delivery.internal.ShardingConsumerControllerImpl$"
+      },
+      method = "*",
+      at = "setLoggerName")
+  public static final class SetUpController {
+    @OnMethodEnter
+    public static void enter() {
+      Controller.setUp();
+    }
+  }
+
   @Hook(
       in = {
         "actor.typed.delivery.DurableProducerQueue$MessageSent",

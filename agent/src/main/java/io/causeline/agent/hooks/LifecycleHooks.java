@@ -240,8 +240,7 @@ public final class LifecycleHooks {
       }
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
-        activation.leaveToSupervisor();
-        activation.setFailed(false);
+        activation.restart();
       }
     }
   }

@@ -1,5 +1,8 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Redeliveries;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
@@ -136,7 +139,7 @@ public final class PersistenceHooks {
   public static final class DeliverLater {
     @OnMethodExit
     public static void exit(@This Carrier delivery) {
-      Persist.exit(delivery);
+      Redeliveries.keep(delivery);
     }
   }
 
@@ -145,9 +148,21 @@ public final class PersistenceHooks {
   public static final class Redeliver {
     @OnMethodEnter
     public static void enter(@This Carrier delivery) {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null) {
-        activation.returnToDelivery(delivery);
+      Redeliveries.takeUp(delivery);
+    }
+  }
+
+  @Hook(in = "persistence.AtLeastOnceDeliveryLike", method = "onReplaySuccess")
+  public static final class RedeliverRecovered {
+    @OnMethodEnter
+    public static @Nullable Frame enter() {
+      return Redeliveries.beginAfterRecovery();
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Frame actor) {
+      if (actor != null) {
+        Redeliveries.endAfterRecovery(actor);
       }
     }
   }

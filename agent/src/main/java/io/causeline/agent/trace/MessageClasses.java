@@ -332,6 +332,11 @@ public final class MessageClasses {
         .equals("persistence.AtLeastOnceDelivery$Internal$RedeliveryTick$");
   }
 
+  public static boolean isPublishedEvent(Object message) {
+    return Framework.nameOf(message.getClass())
+        .equals("persistence.typed.internal.PublishedEventImpl");
+  }
+
   private static Kind classify(Class<?> type, List<String> ancestry) {
     if (type == BuiltIn.class) {
       return Kind.FRAMEWORK;

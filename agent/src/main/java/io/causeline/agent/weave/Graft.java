@@ -102,6 +102,7 @@ enum Graft {
       "java.util.concurrent.SubmissionPublisher$BufferedSubscription",
       "actor.LightArrayRevolverScheduler$TaskHolder",
       "actor.RepointableActorRef",
+      "actor.typed.delivery.ProducerController$MessageWithConfirmation",
       "dispatch.TaskInvocation",
       "pattern.CircuitBreaker",
       "persistence.SnapshotProtocol$SaveSnapshot",

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.order.RecoveredWrites;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
@@ -295,8 +296,13 @@ final class Key {
     }
     CrossingUse use = coverage.crossings();
     long to = row.clock(cell) + skewSince(row.clock(cell));
-    if (!use.wasRead(Channels.JOURNAL, from, to) || !slot.namesPersists()) {
+    if (!slot.namesPersists()) {
       return null;
+    }
+    Doubt recovered =
+        use.hasOpenWrites() ? RecoveredWrites.recoveredBefore(graph(), row.id(cell), from, to) : null;
+    if (recovered != null || !use.wasRead(Channels.JOURNAL, from, to)) {
+      return recovered;
     } else if (hasPersistsPastFrontier(check, slot, to)) {
       return Doubt.UNDECIDED;
     }

@@ -120,7 +120,7 @@ final class Orders {
       return Answer.NO;
     }
     boolean causes = witnesses.showCause(a, b, through);
-    boolean shown = causes || witnesses.showNoCause(a, b);
+    boolean shown = causes || (witnesses.showNoCause(a, b) && !mayHaveLookedIntoRecord(a, b));
     if (shown && !(asks && asker.check.asksAgainLater)) {
       return Answer.of(causes);
     }
@@ -338,5 +338,11 @@ final class Orders {
       code = Keys.combine(code, asker.check.noteCodes.of(value));
     }
     return through == null ? code : code + 1;
+  }
+
+  /** Such a look may be a cause, and no cell shows it. */
+  private boolean mayHaveLookedIntoRecord(int a, int b) {
+    long skew = key.skewSince(row.clock(a));
+    return key.coverage.crossings().hasRepeatedRead(row.clock(a) - skew, row.clock(b) + skew);
   }
 }

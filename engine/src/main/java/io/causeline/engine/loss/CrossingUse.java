@@ -156,6 +156,11 @@ public final class CrossingUse {
     return read.overlaps(channel, from, to);
   }
 
+  /** Whether anybody has looked into a Kafka record that another had read. */
+  public boolean hasRepeatedRead(long from, long to) {
+    return wasRead(Channels.REPEATED_READS, from, to);
+  }
+
   /** Whether a record of this channel was read with no position. */
   public boolean hasUnplacedRead(int channel, long from, long to) {
     return wasRead(Channels.ofUnplacedReads(channel), from, to);

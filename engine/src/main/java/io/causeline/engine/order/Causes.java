@@ -19,6 +19,10 @@ public final class Causes {
   private final Graph graph;
   private final Reached walk = new Reached(-1);
   private final List<Reached.Visit> overruns = new ArrayList<>();
+  private final List<Reached.Visit> repeatedReads = new ArrayList<>(0);
+  /** The records whose step may have made such a read after the cause that they name. */
+  private final List<Reached.Visit> afterLooks = new ArrayList<>(0);
+
   private final Vertex from;
   private final @Nullable Passage passage;
   private final ThreadStretches stretches;
@@ -129,11 +133,23 @@ public final class Causes {
   }
 
   /**
-   * What set up a task that overran may or may not cause its later sends, and so may a polling
-   * thread's read. These are tried last.
+   * What set up a task that overran may or may not cause its later sends. So may a polling thread's
+   * read, and a look into a record that no message has brought. These are tried last.
    */
   private void followOverruns() {
-    while (!overruns.isEmpty() && found == null) {
+    while (!(overruns.isEmpty() && repeatedReads.isEmpty() && afterLooks.isEmpty())
+        && found == null) {
+      for (Reached.Visit visit : afterLooks) {
+        follow(visit.record.previous, false, visit);
+      }
+      afterLooks.clear();
+      for (Reached.Visit look : repeatedReads) {
+        // Its first read is tried anyway, and by the way that a `through` has to judge.
+        if (passage == null || !RepeatedReads.hasComeByMessages(graph, look.record, earliest)) {
+          crossings.noteIfRead(look);
+        }
+        }
+      repeatedReads.clear();
       for (Reached.Visit visit : overruns) {
         follow(visit.record.cause, false, visit);
         noteIfRead(visit);
@@ -196,6 +212,8 @@ public final class Causes {
               || !hasEarlierStep(record);
       if (record.kind() == RecordKind.OVERRUN || CrossingRecord.isUntracedRead(record.type)) {
         overruns.add(visit);
+      } else if (CrossingRecord.isRepeatedRead(record.type)) {
+        repeatedReads.add(visit);
       } else if (record.kind() != RecordKind.WAIT || expanded == 0) {
         follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
         noteIfRead(visit);
@@ -203,6 +221,8 @@ public final class Causes {
       // What came before a read causes what is sent after it, but not the read itself.
       if (record.type.readsResult() && expanded != 0) {
         follow(record.previous, false, visit);
+      } else if (RepeatedReads.mayLieBefore(graph, record, earliest)) {
+        afterLooks.add(visit);
       }
     }
   }
@@ -219,7 +239,7 @@ public final class Causes {
       return;
     }
     boolean crosses =
-        CrossingRecord.isRead(visit.record.type) && (asItsReceive || cause == visit.record.cause);
+        CrossingRecord.isAnyRead(visit.record.type) && (asItsReceive || cause == visit.record.cause);
     if (cause == from.id) {
       if (stretches.stepBack(visit.stretch, from, crosses, () -> {}) == null) {
         return;

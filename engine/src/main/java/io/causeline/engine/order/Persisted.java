@@ -1,5 +1,7 @@
 package io.causeline.engine.order;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The queries' reads that follow a {@code persists}. That event is recorded when the journal
  * confirms the write, which a query may have read by then. It comes before those reads all the
- * same, and before those of the actor's later writes that were under way with it.
+ * same, before those of the other events of its atomic write, and before those of the actor's later
+ * writes that were under way with it.
  *
  * @param ofItsEvent the sure reads that are of its own event, which it causes
  * @param doubt why the possible reads are not sure, or why there may be more
@@ -80,7 +83,9 @@ public record Persisted(
       return unknown(Doubt.ORDER);
     }
     CrossingRecord own = writes.get(writes.size() - 1);
-    long earliest = own.record.clock - graph.skewSince(own.record.clock);
+    writes.addAll(storedWith(graph, own));
+    long begun = writes.get(writes.size() - 1).record.clock;
+    long earliest = begun - graph.skewSince(begun);
     PositionJoin positions = new PositionJoin(graph, earliest, Long.MAX_VALUE);
     if (!positions.want(writes)) {
       throw NotYet.INSTANCE;
@@ -97,6 +102,15 @@ public record Persisted(
         possible,
         writes.stream().anyMatch(positions::mayLackReads) ? Doubt.ORDER : null,
         Long.MAX_VALUE);
+  }
+
+  /** The writes that were under way when the event was confirmed. It throws while it waits. */
+  static List<Vertex> writesOf(Graph graph, Vertex event) {
+    CrossingRecord confirmation =
+        new PositionJoin(graph, event.clock, graph.moment.frontier()).confirmationAfter(event.id);
+    long since = Math.max(0, event.clock - Timing.WRITE_AWAITED);
+    long from = confirmation == null ? since : confirmation.writeClock();
+    return writesBefore(graph, event, confirmation, from).stream().map(it -> it.record).toList();
   }
 
   /**
@@ -120,6 +134,20 @@ public record Persisted(
       at = graph.find(at.previous, Walk.OWN, from);
     }
     return List.of();
+  }
+
+  /** The earlier events of a write's atomic write, nearest first. Their marks are in a row. */
+  private static List<CrossingRecord> storedWith(Graph graph, CrossingRecord write) {
+    long from = Math.max(0, write.record.clock - Timing.WRITE_AWAITED);
+    List<CrossingRecord> earlier = new ArrayList<>();
+    for (CrossingRecord at = write; at.lastPosition() != 0; earlier.add(at)) {
+      Vertex before = graph.find(at.record.previous, Walk.OWN, from);
+      if (before == null || !new CrossingRecord(before).isStoredWith(write)) {
+        break;
+      }
+      at = new CrossingRecord(before);
+    }
+    return earlier;
   }
 
   /** The earliest clock of the event and its reads. */
@@ -153,14 +181,25 @@ public record Persisted(
     long since = open.stream().mapToLong(OpenWrite::clock).min().orElse(to);
     List<Vertex> found = graph.findAll(open.stream().mapToLong(OpenWrite::record).toArray(), since);
     List<CrossingRecord> writes = found.stream().map(CrossingRecord::new).toList();
-    PositionJoin positions = new PositionJoin(graph, since - graph.skewSince(since), to);
-    if (!positions.want(writes)) {
+    Map<CrossingRecord, List<CrossingRecord>> parts = new HashMap<>();
+    for (CrossingRecord write : writes) {
+      parts.put(write, new ArrayList<>(List.of(write)));
+      // A classic actor hears of an atomic write event by event, so the first may be confirmed.
+      if (write.lastPosition() == write.position) {
+        parts.get(write).addAll(storedWith(graph, write));
+      }
+    }
+    List<CrossingRecord> all = parts.values().stream().flatMap(List::stream).toList();
+    long begun = all.stream().mapToLong(it -> it.record.clock).min().orElse(since);
+    PositionJoin positions = new PositionJoin(graph, begun - graph.skewSince(begun), to);
+    if (!positions.want(all)) {
       throw NotYet.INSTANCE;
     }
     Doubt doubt = use.lacksOpenWrites(from, to) || found.size() < open.size() ? Doubt.ORDER : null;
     for (CrossingRecord write : writes) {
       if (positions.mayLackReads(write)
-          || readsOf(positions, write)
+          || parts.getOrDefault(write, List.of()).stream()
+              .flatMap(part -> readsOf(positions, part))
               .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)
           || mayLeadByLaterEvent(graph, write.record, record, since, to)) {
         boolean awaited =
@@ -173,19 +212,16 @@ public record Persisted(
   }
 
   /**
-   * Why a write that its actor gave up, and that a query has read all the same, may be a {@code
-   * persists} after a record; or null. It throws while it waits.
+   * Why a write that its actor gave up, and that a query or a recovery has read all the same, may
+   * be a {@code persists} after a record; or null. It throws while it waits.
    */
   public static @Nullable Doubt givenUpAfter(Graph graph, long record, long from, long to) {
     CrossingUse use = graph.coverage.crossings();
     long frontier = graph.moment.frontier();
-    long[] givenUp =
-        use.openWrites(Channels.JOURNAL, from, to, frontier).stream()
-            .filter(OpenWrite::isGivenUp)
-            .mapToLong(OpenWrite::record)
-            .toArray();
-    if (givenUp.length == 0 || !use.wasRead(Channels.JOURNAL, from, frontier)) {
-      return null;
+    long[] givenUp = RecoveredWrites.givenUp(graph, from, to);
+    Doubt recovered = RecoveredWrites.recoveredAfter(graph, record, from, to);
+    if (givenUp.length == 0 || recovered != null || !use.wasRead(Channels.JOURNAL, from, frontier)) {
+      return recovered;
     }
     long since = from - graph.skewSince(from);
     List<CrossingRecord> writes =

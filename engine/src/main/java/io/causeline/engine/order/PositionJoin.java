@@ -301,12 +301,19 @@ final class PositionJoin {
 
   /** The confirmations of the journal's event that a read may have read. */
   Stream<CrossingRecord> confirmationsOf(CrossingRecord read) {
-    return found(CrossingRecord.positionKey(read.position)).filter(it -> it.mark == Mark.CONFIRMED);
+    return confirmationKeys(read).boxed().flatMap(this::found).filter(it -> it.mark == Mark.CONFIRMED);
+  }
+
+  /** The confirmation of an atomic write's last event comes after those of all the others. */
+  private static LongStream confirmationKeys(CrossingRecord one) {
+    return LongStream.of(one.position, one.lastPosition())
+        .filter(position -> position != 0)
+        .map(CrossingRecord::positionKey);
   }
 
   boolean wantConfirmations(List<CrossingRecord> reads) {
     return records.want(
-        reads.stream().mapToLong(read -> CrossingRecord.positionKey(read.position)), since, end);
+        reads.stream().flatMapToLong(PositionJoin::confirmationKeys), since, end);
   }
 
   /** The confirmation that follows a {@code persists}, or null. */

@@ -49,6 +49,7 @@ public final class Related {
   /** And these writes, whose {@code persists} precede a read of their actor's later events too. */
   private final List<CrossingRecord> awaitedWrites = new ArrayList<>(0);
 
+  private boolean metRecovery;
   private int expanded;
   private @Nullable Doubt doubt;
 
@@ -190,6 +191,7 @@ public final class Related {
     if (!relation.causal()
         && (future != null ? record.type.handsOver() : record.takesOverSince(from))) {
       edges.add(visit);
+      metRecovery |= record.type.mark() == Mark.RECOVERED;
     }
     if (future != null) {
       crossings.noteIfWrite(visit);
@@ -199,7 +201,7 @@ public final class Related {
       if (read.transport == Transport.JOURNAL) {
         journalReads.add(read);
       }
-    } else if (CrossingRecord.isRepeatedRead(record.type) && !relation.causal()) {
+    } else if (CrossingRecord.isRepeatedRead(record.type)) {
       crossings.noteIfRead(visit);
     } else if (record.type.mark() == Mark.AWAITED_WRITING && !relation.causal()) {
       awaitedWrites.add(new CrossingRecord(record));
@@ -214,7 +216,9 @@ public final class Related {
         : record.receivesMessage() || Stamp.isUnknown(record.cause)) {
       links.add(record.cause);
     }
-    if (!relation.causal() || (record.type.readsResult() && !first)) {
+    if (!relation.causal()
+        || (record.type.readsResult() && !first)
+        || RepeatedReads.mayLieBefore(graph, record, from)) {
       links.add(graph.previousSince(record, from));
     }
   }
@@ -241,8 +245,11 @@ public final class Related {
     }
   }
 
+  /** What follows a repeated read may be its effect, and does not name it. */
   private void reachRead(Vertex read, Reached.Visit write) {
-    if (!relation.causal() || !CrossingRecord.isRepeatedRead(read.type)) {
+    if (relation.causal() && CrossingRecord.isRepeatedRead(read.type)) {
+      doubt(Doubt.ORDER);
+    } else {
       reach(read, write);
     }
   }
@@ -286,7 +293,8 @@ public final class Related {
   /** Returns whether there were any. */
   private boolean followCrossings() {
     List<CrossingRecord> positioned = new ArrayList<>(journalReads);
-    positioned.addAll(crossings.metJournalRead ? awaitedWrites : List.of());
+    boolean hasLeftJournal = crossings.metJournalRead || metRecovery;
+    positioned.addAll(hasLeftJournal ? awaitedWrites : List.of());
     boolean here = crossings.positions.wantConfirmations(positioned);
     if (!crossings.ask() || !here) {
       throw NotYet.INSTANCE;
@@ -295,7 +303,7 @@ public final class Related {
         .flatMap(crossings.positions::confirmationsOf)
         .forEach(confirmation -> links.add(confirmation.record.previous));
     journalReads.clear();
-    if (crossings.metJournalRead) {
+    if (hasLeftJournal) {
       awaitedWrites.clear();
     }
     if (crossings.cross() || !links.isEmpty()) {

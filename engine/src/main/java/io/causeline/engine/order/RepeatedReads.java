@@ -1,5 +1,7 @@
 package io.causeline.engine.order;
 
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
@@ -98,10 +100,28 @@ final class RepeatedReads {
   /** No if the first read is among the causes. Yes if it is not even in the past. */
   private static Answer hasComeByQueue(Graph graph, Vertex write, Vertex read) {
     long since = write.clock - graph.skewSince(write.clock);
-    CrossingRecord again = new CrossingRecord(read);
-    Predicate<Vertex> isFirst =
-        record ->
-            CrossingRecord.isRead(record.type) && isSameElement(new CrossingRecord(record), again);
+    if (hasComeByMessages(graph, read, since)) {
+      return Answer.NO;
+    }
+    return Related.mayReach(graph, read.id, Relation.PRECEDED_BY, since, read.clock, firstOf(read))
+        ? Answer.UNKNOWN
+        : Answer.YES;
+  }
+
+  /**
+   * Whether one may lie between an event of a step or a strand and the cause that it names. A wait
+   * is never named as a cause, so only the event's own order leads there.
+   */
+  static boolean mayLieBefore(Graph graph, Vertex event, long since) {
+    return (event.kind() == RecordKind.SEND || event.kind() == RecordKind.FAIL)
+        && event.previous != event.cause
+        && Stamp.isRecord(event.cause)
+        && graph.coverage.crossings().hasRepeatedRead(since, event.clock);
+  }
+
+  /** Whether the first read is among the causes of a repeated one. It throws while it waits. */
+  static boolean hasComeByMessages(Graph graph, Vertex read, long since) {
+    Predicate<Vertex> isFirst = firstOf(read);
     boolean[] isCause = {false};
     Related.offer(
         graph,
@@ -110,12 +130,13 @@ final class RepeatedReads {
         since,
         read.clock,
         record -> isCause[0] |= isFirst.test(record));
-    if (isCause[0]) {
-      return Answer.NO;
-    }
-    return Related.mayReach(graph, read.id, Relation.PRECEDED_BY, since, read.clock, isFirst)
-        ? Answer.UNKNOWN
-        : Answer.YES;
+    return isCause[0];
+  }
+
+  private static Predicate<Vertex> firstOf(Vertex repeated) {
+    CrossingRecord again = new CrossingRecord(repeated);
+    return record ->
+        CrossingRecord.isRead(record.type) && isSameElement(new CrossingRecord(record), again);
   }
 
   private static boolean isSameElement(CrossingRecord one, CrossingRecord other) {

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.wire.EventKind;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
@@ -180,6 +181,9 @@ public final class Search {
       return Order.NO;
     }
     Order order = before(graph, a, persisted.earliest(a), b, through);
+    if (order.answer() != Answer.YES && a.type.event() == EventKind.PERSIST) {
+      order = RecoveredWrites.orByRecovery(order, graph, a, b, through);
+    }
     Doubt unread = persisted.doubt();
     return order.answer() == Answer.NO && unread != null ? Order.unknown(unread) : order;
   }

@@ -14,6 +14,9 @@ public final class Channels {
   public static final int ANY_TOPIC = 3;
   public static final int COUNT = 64;
 
+  /** The further channel that lists the repeated reads of all topics. */
+  public static final int REPEATED_READS = 2 * COUNT;
+
   private static final int REQUESTS = 1;
   private static final int RESPONSES = 2;
   private static final int FIRST_TOPIC = 4;

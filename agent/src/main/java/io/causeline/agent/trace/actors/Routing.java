@@ -57,17 +57,19 @@ public final class Routing {
       return;
     }
     actor.intercepted = true;
-    actor.router = null;
+    if (!actor.isController()) {
+      actor.router = null;
+    }
     if (!actor.recorded && actor.typed && Routers.routes(actor.frameworkClass)) {
       actor.becomeApplications(interceptor.getClass());
       Arrivals.identified(Frames.current().top(), actor);
     }
   }
 
-  /** Who takes this message: the actor, or the router that its set-up has returned. */
+  /** Who takes this message: the actor, or the relay that its set-up has returned. */
   static TracedActor takerOf(TracedActor actor, Object message) {
     TracedActor router = actor.router;
-    return router == null || isAdapted(router, message) ? actor : router;
+    return router == null || (!router.isController() && isAdapted(router, message)) ? actor : router;
   }
 
   /** A topic has an adapter of its own, for the receptionist's listings. */

@@ -134,7 +134,7 @@ public final class Activation {
   /** Notes that the handler puts a message in a stash, where {@code place} will hold it. */
   public void stash(Object message, Carrier place) {
     Object content = MessageClasses.unwrap(message);
-    Kind kind = MessageClasses.kindOf(content);
+    Kind kind = kindOf(content);
     if (kind == Kind.INTERNAL) {
       // What is no step may still have been sent by an actor, as a replicated event is.
       boolean inHand = content == frame.payload;
@@ -203,11 +203,24 @@ public final class Activation {
     return dropped;
   }
 
-  /** Withdraws the step if a supervisor has kept its message from the behavior. */
+  /**
+   * Withdraws the step if a supervisor has kept its message from the behavior. That is a child's
+   * death notice, which the restart has waited for, so the actor stays after it.
+   */
   public void leaveToSupervisor() {
     if (owesStep()) {
       enterForMessage();
+      Node.recorder().mark(frame.context);
     }
+  }
+
+  /** Notes that the set-up runs again. The failure causes it, whatever it has waited for since. */
+  public void restart() {
+    if (owesStep()) {
+      leaveToSupervisor();
+      Node.recorder().join(frame.context, BuiltIn.SIGNAL, traced().record, traced().tick);
+    }
+    failed = false;
   }
 
   private boolean mayBeNoStep() {
@@ -353,13 +366,6 @@ public final class Activation {
     }
   }
 
-  /** Comes back to the step that asked for a delivery, if the framework is now repeating it. */
-  public void returnToDelivery(Carrier delivery) {
-    if (frame.payload != null && MessageClasses.isRedelivery(frame.payload)) {
-      returnTo(delivery, BuiltIn.TIMER);
-    }
-  }
-
   /** Notes that a typed persistent actor begins a write. It has one at a time. */
   public void beginWrite() {
     mark(traced().placeOfWrite());
@@ -471,7 +477,7 @@ public final class Activation {
     Object message = node.causelineMessage();
     if (frame.payload == null) {
       enterBetweenSteps();
-    } else if (MessageClasses.kindOf(frame.payload) == Kind.INTERNAL) {
+    } else if (kindOf(frame.payload) == Kind.INTERNAL) {
       enterForMessage();
     } else {
       beginStep(frame.payload, message);
@@ -498,12 +504,24 @@ public final class Activation {
   }
 
   public void begin(Object actorCell, Object message) {
-    Kind kind = MessageClasses.kindOf(message);
-    if (kind == Kind.APPLICATION) {
+    if (MessageClasses.isApplications(message)) {
       beginStep(message, message);
     } else {
-      beginOther(actorCell, message, kind);
+      beginOther(actorCell, message, kindOf(message));
     }
+  }
+
+  /** A published event is a step for a subscriber. An event-sourced behavior takes it itself. */
+  private Kind kindOf(Object message) {
+    Kind kind = MessageClasses.kindOf(message);
+    JournalPlace journal = traced().journal;
+    boolean replicated =
+        kind == Kind.FRAMEWORK
+            && journal != null
+            && traced().typed
+            && !journal.ofState
+            && MessageClasses.isPublishedEvent(message);
+    return replicated ? Kind.INTERNAL : kind;
   }
 
   @DontInline

@@ -20,10 +20,14 @@ final class AwaitedWrites {
     return writes.isEmpty();
   }
 
-  /** Records that the actor is about to write the event with this sequence number. */
-  void add(Frame frame, long number, JournalState event) {
+  /**
+   * Records that the actor is about to write the event with this sequence number.
+   *
+   * @param last the state after its atomic write, or 0 if it is alone in that
+   */
+  void add(Frame frame, long number, JournalState event, long last) {
     frame.open();
-    Node.recorder().crossings().awaitedWriting(frame.context, event);
+    Node.recorder().crossings().awaitedWriting(frame.context, event, last);
     OpenWrites.begin(this);
     writes.add(new Write(number, event, Stamp.clock(frame.context.stampBits())));
   }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -42,6 +43,8 @@ public final class Controller {
     /** A durable queue has stored one of the application's messages. */
     STORED,
     DEMAND,
+    /** A consumer confirms its delivery. */
+    CONFIRMATION,
     /** A consumer's controller says up to which sequence number all is confirmed. */
     CONFIRMED,
     /** A producer is told that its message is confirmed or stored. */
@@ -49,11 +52,20 @@ public final class Controller {
     OTHER
   }
 
+  /**
+   * The receipt that a controller of sharding or work pulling awaits from its child, which puts the
+   * stamp here. If the ask has timed out, the parent learns of it only by a later message.
+   */
+  private static final class Receipt extends OwnCarrier {}
+
   private static final ClassFacts<Part> PARTS = ClassFacts.from(Controller::partOf);
 
   private final TracedActor traced;
 
-  /** The first send of the application's message that it is dealing with. Blank if unknown. */
+  /**
+   * The first send of the application's message that it is dealing with. Blank if unknown. Its
+   * payload may be a {@link Receipt}.
+   */
   private final OwnCarrier subject = new OwnCarrier();
 
   /** That of the latest delivery, which a new consumer gets again. */
@@ -67,6 +79,12 @@ public final class Controller {
 
   private long confirmed;
 
+  /** The number that the message in hand confirms, with all before it. */
+  private long confirmedNow;
+
+  /** Where a consumer's controller has taken its latest confirmation. */
+  private final OwnCarrier confirmation = new OwnCarrier();
+
   /** Null during its set-up. */
   private @Nullable Part inHand;
 
@@ -76,6 +94,14 @@ public final class Controller {
 
   static boolean isOne(Class<?> type) {
     return Framework.startsWithAny(Framework.nameOf(type), PACKAGES);
+  }
+
+  /** Notes that the running actor is set up as a controller. */
+  public static void setUp() {
+    TracedActor actor = Frames.current().top().traced;
+    if (actor != null) {
+      actor.beginControlling();
+    }
   }
 
   /** Notes the message that the frame's actor is given. Each interceptor gives it once more. */
@@ -124,7 +150,10 @@ public final class Controller {
   private void take(Frame frame, Object message) {
     Part part = PARTS.get(message.getClass());
     inHand = part;
-    if (part == Part.CARGO || part == Part.SEQUENCED) {
+    if (part == Part.CARGO) {
+      Object receipt = message instanceof Holder fromParent ? fromParent.causelineHeld() : null;
+      subject.causelineCarry(frame.record, frame.tick, demanded == 0 ? new Receipt() : receipt);
+    } else if (part == Part.SEQUENCED) {
       subject.causelineCarry(frame.record, frame.tick, null);
     } else if (part == Part.STORED) {
       Stamps.copy((Carrier) Reflect.call(message, "messageSent"), subject);
@@ -138,11 +167,16 @@ public final class Controller {
       Long stillNeeded = unconfirmed.floorKey(confirmed + 1);
       unconfirmed.headMap(stillNeeded == null ? 0 : stillNeeded).clear();
     } else if (part == Part.CONFIRMED) {
-      confirmed = Math.max(confirmed, Reflect.callLong(message, "confirmedSeqNr"));
+      confirmedNow = Reflect.callLong(message, "confirmedSeqNr");
+      confirmed = Math.max(confirmed, confirmedNow);
     }
     // A consumer's controller holds later messages back, and no delivery comes after those.
     if (part != Part.SEQUENCED && hasPast(frame)) {
       enterOwnOrder(frame);
+      if (part == Part.CONFIRMATION) {
+        Node.recorder().mark(frame.context);
+        confirmation.causelineCarry(frame.context.stampId(), frame.context.stampBits(), null);
+      }
     }
   }
 
@@ -153,7 +187,7 @@ public final class Controller {
       // It is armed again and again, and would keep one message's past alive for ever.
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
     } else if (part == Part.CARGO) {
-      out.causelineCarry(subject.record, subject.tick, message);
+      passOn(frame, message, out);
     } else if (part == Part.SEQUENCED) {
       Carrier first = firstSendOf(Reflect.callLong(message, "seqNr"));
       out.causelineCarry(first.causelineRecord(), first.causelineTick(), message);
@@ -166,8 +200,31 @@ public final class Controller {
     } else {
       enterOwnOrder(frame);
       frame.recordDeferred();
+      if (part == Part.CONFIRMED && inHand != Part.CONFIRMATION && !Stamps.isBlank(confirmation)) {
+        // It says so again, as at a retry, and that may make up for a message that was lost.
+        Node.recorder().join(frame.context, BuiltIn.REQUEST, confirmation.record, confirmation.tick);
+      }
       sendFrom(frame.context, message, out);
     }
+  }
+
+  private void passOn(Frame frame, Object cargo, OwnCarrier out) {
+    if (cargo instanceof Holder toChild) {
+      toChild.causelineHold(subject.payload);
+    } else if (inHand == Part.OTHER && hasPast(frame)) {
+      // Work pulling takes a job back, since it has heard that its worker is gone.
+      Context context = frame.context;
+      context.push();
+      try {
+        beginStrand(context, subject);
+        Node.recorder().waited(context, BuiltIn.REQUEST, frame.record, frame.tick);
+        sendFrom(context, cargo, out);
+      } finally {
+        context.pop();
+      }
+      return;
+    }
+    out.causelineCarry(subject.record, subject.tick, cargo);
   }
 
   /** Blank for one that a durable queue has kept from an earlier run. */
@@ -200,13 +257,33 @@ public final class Controller {
     Context context = frame.context;
     context.push();
     try {
-      beginStrand(context, receipt instanceof Long number ? firstSendOf(number) : subject);
-      if (hasPast(frame)) {
-        Node.recorder().join(context, BuiltIn.REQUEST, frame.record, frame.tick);
+      Carrier first = receipt instanceof Long number ? firstSendOf(number) : subject;
+      Receipt awaited = first.causelinePayload() instanceof Receipt it ? it : null;
+      beginStrand(context, first);
+      if (inHand == Part.STORED || (receipt instanceof Long number && number == confirmedNow)) {
+        joinIfAny(context, frame);
+      } else if (awaited != null && !Stamps.isBlank(awaited)) {
+        joinIfAny(context, awaited);
+        if (hasPast(frame) && frame.record != awaited.record) {
+          Node.recorder().waited(context, BuiltIn.REQUEST, frame.record, frame.tick);
+        }
+      } else {
+        // Its own confirmation was lost, and lies somewhere before this later one.
+        joinIfAny(context, frame);
+        joinIfAny(context, UnknownCauses.after(context, traced));
       }
       sendFrom(context, receipt, out);
+      if (awaited != null && receipt instanceof Long) {
+        awaited.causelineCarry(out.record, out.tick, null);
+      }
     } finally {
       context.pop();
+    }
+  }
+
+  private static void joinIfAny(Context context, Carrier send) {
+    if (!Stamps.hasNoPast(send.causelineRecord(), send.causelineTick())) {
+      Node.recorder().join(context, BuiltIn.REQUEST, send.causelineRecord(), send.causelineTick());
     }
   }
 
@@ -217,8 +294,8 @@ public final class Controller {
     }
     enterOwnOrder(frame);
     Context context = frame.context;
-    if (traced.parent instanceof TracedActor outer && outer.controller != null) {
-      // No producer gets it, and it may release a receipt in the confirmation's stead.
+    if (traced.parent instanceof TracedActor outer && outer.isController()) {
+      // No producer gets it.
       sendFrom(context, request, out);
       return;
     }
@@ -276,10 +353,11 @@ public final class Controller {
     } else if (name.matches(".*\\.ProducerControllerImpl\\$(Request|Ack)")) {
       return Part.CONFIRMED;
     }
-    return switch (isOne(type) ? name.substring(name.lastIndexOf('$') + 1) : "") {
+    return switch (isOne(type) ? name.replaceAll("\\$$", "").replaceAll(".*\\$", "") : "") {
       case "Msg", "MessageWithConfirmation", "ResendDurableMsg" -> Part.CARGO;
       case "SequencedMessage" -> Part.SEQUENCED;
       case "Delivery" -> Part.DELIVERY;
+      case "Confirmed" -> Part.CONFIRMATION;
       case "StoreMessageSentCompleted" -> Part.STORED;
       case "RequestNext" -> Part.DEMAND;
       default -> Part.OTHER;

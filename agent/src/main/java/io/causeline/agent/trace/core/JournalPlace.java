@@ -26,6 +26,7 @@ public final class JournalPlace {
 
   private static final String SNAPSHOT_LOADED = "persistence.SnapshotProtocol$LoadSnapshotResult";
 
+  final boolean ofState;
   private final long id;
 
   /** Stands for its store and persistence id in this JVM. */
@@ -56,6 +57,7 @@ public final class JournalPlace {
    * out, and it only says whose writer a recovery may borrow.
    */
   public JournalPlace(String persistenceId, boolean ofState, long store) {
+    this.ofState = ofState;
     id = idCode(persistenceId, ofState);
     this.store = Keys.combine(store, Address.LOCAL_CODES.of(persistenceId));
   }
@@ -128,9 +130,10 @@ public final class JournalPlace {
   /**
    * Records an event that it is about to write. A number is used again after a rejection.
    *
-   * @param named whether a rule names its {@code persists}
+   * @param named whether a rule names a {@code persists} of its atomic write
+   * @param last the last event of that write, if it has several
    */
-  void write(Object event, boolean named) {
+  void write(Object event, boolean named, @Nullable Object last) {
     number = numberOf(event);
     writer = writerOf(event);
     isAtSnapshot = false;
@@ -138,7 +141,7 @@ public final class JournalPlace {
       awaited = new AwaitedWrites();
     }
     if (awaited != null) {
-      awaited.add(Frames.current().top(), number, state());
+      awaited.add(Frames.current().top(), number, state(), last == null ? 0 : stateAt(numberOf(last)));
     } else if (number > 0) {
       PersistenceLane.markWriting(state());
     } else {

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import java.util.List;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
@@ -60,9 +61,14 @@ public final class Journals {
     TracedActor traced = Lane.runningActor();
     JournalPlace place = traced == null ? null : traced.journal;
     if (place != null && traced != null) {
-      boolean anyNamed = HandlerEvents.isWritingNamed(traced);
-      for (Object event : Reflect.elements(events)) {
-        place.write(event, traced.typed ? anyNamed : isNamed(traced, event));
+      List<Object> all = Reflect.elements(events);
+      boolean anyNamed = traced.typed && HandlerEvents.isWritingNamed(traced);
+      for (int at = 0; at < all.size() && !traced.typed; at++) {
+        anyNamed |= isNamed(traced, all.get(at));
+      }
+      Object last = all.size() > 1 ? all.get(all.size() - 1) : null;
+      for (Object event : all) {
+        place.write(event, anyNamed, last);
       }
     }
   }

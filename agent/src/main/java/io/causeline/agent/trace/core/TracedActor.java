@@ -142,6 +142,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** False while the application's own code may still throw, and so keep that from the journal. */
   boolean writeBegun;
 
+  /** See {@link Redeliveries#beginAfterRecovery}. */
+  boolean repeatsRecovered;
+
   /** Null until something is known that its end will come after. */
   public @Nullable Ending ending;
 
@@ -154,7 +157,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Null unless it is one of reliable delivery's actors. */
   @Nullable Controller controller;
 
-  /** The relay that takes this actor's messages, once its behavior is a router or a topic. */
+  /** The relay that takes its messages, once its behavior is a router, topic or controller. */
   public @Nullable TracedActor router;
 
   /** Whether its messages pass an interceptor that makes each a step, whatever comes behind. */
@@ -374,6 +377,22 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     } else if (role == Role.APPLICATION && !intercepted) {
       router = new TracedActor(this, behavior);
     }
+  }
+
+  /** Notes that it runs the set-up of a controller, whose sequence numbers then begin anew. */
+  void beginControlling() {
+    if (controller != null) {
+      controller = new Controller(this);
+    }
+    if (host != null) {
+      host.router = this;
+    } else if (role == Role.APPLICATION) {
+      router = new TracedActor(this, Threads.firstCaller(Controller::isOne).orElseThrow());
+    }
+  }
+
+  public boolean isController() {
+    return controller != null || (router != null && router.controller != null);
   }
 
   @DontInline

@@ -65,6 +65,9 @@ final class CrossingAnnouncements {
       }
       default -> {
         use(Announcement.Kind.CHANNEL_READ, crossing.channel(), record.clock);
+        if (CrossingRecord.isRepeatedRead(record.type)) {
+          use(Announcement.Kind.CHANNEL_READ, Channels.REPEATED_READS, record.clock);
+        }
         if (crossing.transport == Transport.JOURNAL && crossing.position == 0) {
           announcements.widen(Announcement.Kind.HIDDEN_HAND_OFF, "id", "", 0, record.clock);
         } else if (crossing.isUnplacedRead()) {

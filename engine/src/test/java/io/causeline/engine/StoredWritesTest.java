@@ -1,0 +1,168 @@
+package io.causeline.engine;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import io.causeline.report.Report;
+import static io.causeline.engine.Services.PROOF;
+import static io.causeline.engine.Services.event;
+import static io.causeline.engine.Services.givesUp;
+import static io.causeline.engine.Services.persists;
+import static io.causeline.engine.Services.reads;
+import static io.causeline.engine.Services.stores;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.Scene.Strand;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.RuleCounts;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.WriteOutcome;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a journal has stored, though its writer has heard otherwise, or has yet to hear of it. */
+class StoredWritesTest {
+  private static final String ACK = "any persists Ack(shipment: s)";
+  private static final String RELEASE = "Dock sends Release(shipment: s)";
+
+  @ParameterizedTest
+  @CsvSource({
+    "must be preceded by, UNKNOWN, 2, ?",
+    "must not be preceded by, UNKNOWN, 2, ?",
+    "must be preceded by, UNKNOWN, 1, V",
+    "must not be preceded by, UNKNOWN, 1, H",
+    "must be preceded by, NEVER, 1, V"
+  })
+  void aWriteThatWasGivenUpMayPrecedeWhatItsRecoveryLeadsTo(
+      String relation, WriteOutcome outcome, long recovered, String verdict) throws RuleException {
+    Scene scene = begin(64, relation);
+    Entity payment = scene.east.start("Payment", 7);
+    payment.wakes().writes(1, PROOF);
+    Sent write = payment.wakes().records(stores(2));
+    scene.pass(ofSeconds(1));
+    payment.wakes().records(givesUp(2, outcome, write));
+    scene.pass(ofSeconds(1));
+    Sent paid = payment.wakes().recovers(recovered, PROOF).sends("paid");
+    scene.west.start("Dock", 1).receives(paid).sends(new Release(7));
+
+    assertThat(verdictIn(scene)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"must be followed by, 2, ?", "must not be followed by, 2, ?", "must be followed by, 1, V"})
+  void andMayFollowWhatLedToIt(String relation, long recovered, String verdict)
+      throws RuleException {
+    Scene scene = begin(64, relation);
+    Entity payment = scene.east.start("Payment", 7);
+    payment.wakes().writes(1, PROOF);
+    Sent release = scene.east.start("Dock", 1).sends(new Release(7));
+    Sent write = payment.receives(release).records(stores(2));
+    payment.wakes().records(givesUp(2, WriteOutcome.UNKNOWN, write));
+    scene.pass(ofSeconds(1));
+    payment.wakes().recovers(recovered, PROOF);
+
+    assertThat(verdictIn(scene)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "must be preceded by, Audit, 2, 64, H",
+    "must be preceded by, Audit, 2, 1, H",
+    "must be preceded by, Payment, 2, 64, H",
+    "must not be preceded by, Audit, 2, 64, V",
+    "must be preceded by, Audit, 1, 64, V"
+  })
+  void aRecoveryFollowsThePersistsOfAWriterThatLivesOn(
+      String relation, String kind, long recovered, int busyAt, String verdict) throws RuleException {
+    Scene scene = begin(busyAt, relation);
+    recover(scene, kind, recovered, false);
+
+    assertThat(verdictIn(scene)).isEqualTo(verdict);
+    assertThat(scene.reports()).allMatch(Report::complete);
+  }
+
+  @Test
+  @ExpectedToFail(value = "recovery-overtakes-its-confirmation", withExceptions = AssertionError.class)
+  void alsoIfTheWriterHearsOfItOnlyLater() throws RuleException {
+    Scene scene = begin(64, "must be preceded by");
+    recover(scene, "Audit", 2, true);
+
+    assertThat(verdictIn(scene)).isIn("H", "?");
+  }
+
+  private static void recover(Scene scene, String kind, long recovered, boolean late) {
+    addStrangers(scene);
+    Entity payment = scene.east.start("Payment", 7);
+    payment.wakes().writes(1, PROOF);
+    Sent write = payment.wakes().records(stores(2));
+    if (!late) {
+      payment.wakes().records(persists(new Ack(7), 2, write));
+    }
+    scene.pass(ofSeconds(1));
+    Sent paid = scene.west.start(kind, 7).recovers(recovered, PROOF).sends("paid");
+    scene.west.start("Dock", 1).receives(paid).sends(new Release(7));
+    if (late) {
+      scene.pass(ofSeconds(1));
+      payment.wakes().records(persists(new Ack(7), 2, write));
+    }
+  }
+
+  /** Their events match, and come before nothing. They can make the key a busy one. */
+  private static void addStrangers(Scene scene) {
+    for (int stranger = 10; stranger < 14; stranger++) {
+      Entity other = scene.east.start("Payment", stranger);
+      Sent write = other.wakes().records(stores(stranger));
+      other.wakes().records(persists(new Ack(7), stranger, write));
+    }
+  }
+
+  /** The read is of the first event, and the rule names the second. */
+  @ParameterizedTest
+  @CsvSource({"2, 0, 64, H", "2, 2, 64, H", "2, 0, 1, H", "0, 0, 64, V", "0, 0, 1, V"})
+  void aReadFollowsAllOfItsAtomicWrite(long last, int secondsLate, int busyAt, String verdict)
+      throws RuleException {
+    Scene scene = begin(busyAt, "must be preceded by");
+    addStrangers(scene);
+    scene.pass(ofSeconds(1));
+    Entity payment = scene.east.start("Payment", 7);
+    Sent first = payment.wakes().records(stores(1, last));
+    Sent second = payment.records(stores(2, last));
+    payment.wakes().records(persists("approved", 1, first));
+    Runnable confirm =
+        () -> payment.wakes().records(persists(new Ack(7), 2, second));
+    if (secondsLate == 0) {
+      confirm.run();
+    }
+    Strand reader = scene.west.thread("reader");
+    reader.records(reads(event(1, PROOF)));
+    scene.west.start("Dock", 1).receives(reader.sends("paid")).sends(new Release(7));
+    if (secondsLate > 0) {
+      scene.pass(ofSeconds(secondsLate));
+      confirm.run();
+    }
+
+    assertThat(verdictIn(scene)).isEqualTo(verdict);
+  }
+
+  private static Scene begin(int busyKeyEvents, String relation)
+      throws RuleException {
+    EngineConfig config = new EngineConfig(256 << 20);
+    config.busyKeyEvents = busyKeyEvents;
+    Scene scene =
+        new Scene(config, "rule r { when %s %s %s within 5s }".formatted(RELEASE, relation, ACK));
+    scene.pass(ofSeconds(6));
+    return scene;
+  }
+
+  private static String verdictIn(Scene scene) {
+    scene.pass(ofSeconds(15));
+    RuleCounts counts = scene.counts("r");
+    return "H".repeat((int) counts.held())
+        + "V".repeat((int) counts.violated())
+        + "?".repeat((int) counts.unchecked());
+  }
+}
