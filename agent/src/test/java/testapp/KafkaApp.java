@@ -1,12 +1,7 @@
 package testapp;
 
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.LinkedTransferQueue;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.LinkedBlockingDeque;
-import java.util.concurrent.ArrayBlockingQueue;
 import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -14,12 +9,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -32,6 +32,7 @@ import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.record.CompressionRatioEstimator;
 import org.apache.kafka.common.record.CompressionType;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.pekko.actor.ActorRef;
@@ -77,8 +78,8 @@ public final class KafkaApp {
             app.malformed();
             app.lateReaders();
             app.queueValues();
-          app.showValues();
-          app.commitAfterCallbacks();
+            app.showValues();
+            app.commitAfterCallbacks();
             app.lookAndStash();
             app.waits();
             app.sameNames();
@@ -378,7 +379,12 @@ public final class KafkaApp {
                 }));
     var transfers = new LinkedTransferQueue<Object>();
     Semaphore taken = new Semaphore(0);
-    new Thread(() -> { showBy("transfer", () -> awaitValue(transfers)); taken.release(); }).start();
+    new Thread(
+            () -> {
+              showBy("transfer", () -> awaitValue(transfers));
+              taken.release();
+            })
+        .start();
     Errand.run(
         system,
         "transfer",

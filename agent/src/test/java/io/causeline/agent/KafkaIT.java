@@ -1,7 +1,5 @@
 package io.causeline.agent;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.doubles.Transcript.Entry;
@@ -11,7 +9,9 @@ import io.causeline.wire.WriteOutcome;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -114,7 +114,8 @@ class KafkaIT {
   @Test
   void whoeverIsShownAQueuesValueReadsItsRecord() {
     List<String> ways = new ArrayList<>(List.of("transfer", "bytes"));
-    for (String way : List.of("peek", "an iterator", "forEach", "a stream", "toArray", "removeIf")) {
+    for (String way :
+        List.of("peek", "an iterator", "forEach", "a stream", "toArray", "removeIf")) {
       Stream.of("linked", "array", "deque", "priority", "transfer")
           .forEach(queue -> ways.add(way + " of " + queue));
     }
@@ -127,7 +128,8 @@ class KafkaIT {
   @ParameterizedTest
   @CsvSource({"flushed", "lingering"})
   void aReaderOfWhatIsCommittedFollowsTheCallbacks(String way) {
-    assertThat(run.before("read after commit " + way)).containsAll(run.before("callback of " + way));
+    assertThat(run.before("read after commit " + way))
+        .containsAll(run.before("callback of " + way));
   }
 
   @Test

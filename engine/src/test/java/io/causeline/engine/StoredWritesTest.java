@@ -1,8 +1,5 @@
 package io.causeline.engine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
-import io.causeline.report.Report;
 import static io.causeline.engine.Services.PROOF;
 import static io.causeline.engine.Services.event;
 import static io.causeline.engine.Services.givesUp;
@@ -18,11 +15,14 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.Scene.Strand;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.WriteOutcome;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a journal has stored, though its writer has heard otherwise, or has yet to hear of it. */
 class StoredWritesTest {
@@ -53,7 +53,11 @@ class StoredWritesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"must be followed by, 2, ?", "must not be followed by, 2, ?", "must be followed by, 1, V"})
+  @CsvSource({
+    "must be followed by, 2, ?",
+    "must not be followed by, 2, ?",
+    "must be followed by, 1, V"
+  })
   void andMayFollowWhatLedToIt(String relation, long recovered, String verdict)
       throws RuleException {
     Scene scene = begin(64, relation);
@@ -77,7 +81,8 @@ class StoredWritesTest {
     "must be preceded by, Audit, 1, 64, V"
   })
   void aRecoveryFollowsThePersistsOfAWriterThatLivesOn(
-      String relation, String kind, long recovered, int busyAt, String verdict) throws RuleException {
+      String relation, String kind, long recovered, int busyAt, String verdict)
+      throws RuleException {
     Scene scene = begin(busyAt, relation);
     recover(scene, kind, recovered, false);
 
@@ -86,7 +91,9 @@ class StoredWritesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "recovery-overtakes-its-confirmation", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "recovery-overtakes-its-confirmation",
+      withExceptions = AssertionError.class)
   void alsoIfTheWriterHearsOfItOnlyLater() throws RuleException {
     Scene scene = begin(64, "must be preceded by");
     recover(scene, "Audit", 2, true);
@@ -132,8 +139,7 @@ class StoredWritesTest {
     Sent first = payment.wakes().records(stores(1, last));
     Sent second = payment.records(stores(2, last));
     payment.wakes().records(persists("approved", 1, first));
-    Runnable confirm =
-        () -> payment.wakes().records(persists(new Ack(7), 2, second));
+    Runnable confirm = () -> payment.wakes().records(persists(new Ack(7), 2, second));
     if (secondsLate == 0) {
       confirm.run();
     }
@@ -148,8 +154,7 @@ class StoredWritesTest {
     assertThat(verdictIn(scene)).isEqualTo(verdict);
   }
 
-  private static Scene begin(int busyKeyEvents, String relation)
-      throws RuleException {
+  private static Scene begin(int busyKeyEvents, String relation) throws RuleException {
     EngineConfig config = new EngineConfig(256 << 20);
     config.busyKeyEvents = busyKeyEvents;
     Scene scene =

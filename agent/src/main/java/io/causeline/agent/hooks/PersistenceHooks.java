@@ -1,21 +1,21 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.Advice.Enter;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Redeliveries;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Activation;
 import io.causeline.agent.trace.core.CallSites;
 import io.causeline.agent.trace.core.CallSites.Sited;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.HandlerEvents;
 import io.causeline.agent.trace.core.Journals;
 import io.causeline.agent.trace.core.LateWrites;
 import io.causeline.agent.trace.core.PersistenceLane;
+import io.causeline.agent.trace.core.Redeliveries;
 import io.causeline.agent.trace.core.StoreRequests;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;

@@ -1,7 +1,5 @@
 package io.causeline.agent.hooks;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.fetched.QueuedValues;
 import io.causeline.agent.trace.tasks.Discards;
@@ -15,6 +13,8 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import java.util.Collection;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,13 @@ public final class QueueHooks {
 
   @Hook(
       in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY},
-      method = {"put", "offer", "TransferQueue#add", "TransferQueue#transfer", "TransferQueue#tryTransfer"})
+      method = {
+        "put",
+        "offer",
+        "TransferQueue#add",
+        "TransferQueue#transfer",
+        "TransferQueue#tryTransfer"
+      })
   public static class Put {
     @OnMethodEnter
     public static void enter(@This Object queue, @Argument(0) @Nullable Object element) {

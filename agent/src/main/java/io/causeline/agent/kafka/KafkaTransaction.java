@@ -1,19 +1,12 @@
 package io.causeline.agent.kafka;
 
-import io.causeline.agent.trace.core.Continuation;
-import io.causeline.agent.trace.core.SetUp;
-
-import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.core.Waits;
-import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.kafka.KafkaWrite.Placement;
-import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.services.Crossings;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.SetUp;
 import io.causeline.agent.trace.services.Library;
-import io.causeline.recorder.BuiltIn;
-import io.causeline.wire.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.causeline.agent.streams;
 
-import java.util.Collection;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.fetched.Queries;
@@ -22,6 +21,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Signs;
 import io.causeline.recorder.ElementCauses;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**

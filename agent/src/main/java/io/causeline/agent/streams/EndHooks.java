@@ -1,8 +1,9 @@
 package io.causeline.agent.streams;
 
-import static io.causeline.agent.trace.streams.StreamPart.Connection.OUT_CLOSED;
 import static io.causeline.agent.trace.streams.StreamPart.Connection.IN_CLOSED;
+import static io.causeline.agent.trace.streams.StreamPart.Connection.OUT_CLOSED;
 import static io.causeline.agent.trace.streams.StreamPart.Connection.PUSHING;
+
 import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.Argument;

@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.order.RecoveredWrites;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
@@ -10,6 +9,7 @@ import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Persisted;
 import io.causeline.engine.order.RecentWrites;
+import io.causeline.engine.order.RecoveredWrites;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -300,7 +300,9 @@ final class Key {
       return null;
     }
     Doubt recovered =
-        use.hasOpenWrites() ? RecoveredWrites.recoveredBefore(graph(), row.id(cell), from, to) : null;
+        use.hasOpenWrites()
+            ? RecoveredWrites.recoveredBefore(graph(), row.id(cell), from, to)
+            : null;
     if (recovered != null || !use.wasRead(Channels.JOURNAL, from, to)) {
       return recovered;
     } else if (hasPersistsPastFrontier(check, slot, to)) {

@@ -20,6 +20,7 @@ public final class Causes {
   private final Reached walk = new Reached(-1);
   private final List<Reached.Visit> overruns = new ArrayList<>();
   private final List<Reached.Visit> repeatedReads = new ArrayList<>(0);
+
   /** The records whose step may have made such a read after the cause that they name. */
   private final List<Reached.Visit> afterLooks = new ArrayList<>(0);
 
@@ -148,7 +149,7 @@ public final class Causes {
         if (passage == null || !RepeatedReads.hasComeByMessages(graph, look.record, earliest)) {
           crossings.noteIfRead(look);
         }
-        }
+      }
       repeatedReads.clear();
       for (Reached.Visit visit : overruns) {
         follow(visit.record.cause, false, visit);
@@ -239,7 +240,8 @@ public final class Causes {
       return;
     }
     boolean crosses =
-        CrossingRecord.isAnyRead(visit.record.type) && (asItsReceive || cause == visit.record.cause);
+        CrossingRecord.isAnyRead(visit.record.type)
+            && (asItsReceive || cause == visit.record.cause);
     if (cause == from.id) {
       if (stretches.stepBack(visit.stretch, from, crosses, () -> {}) == null) {
         return;

@@ -1,7 +1,5 @@
 package io.causeline.engine.order;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
@@ -17,7 +15,9 @@ import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -220,7 +220,9 @@ public record Persisted(
     long frontier = graph.moment.frontier();
     long[] givenUp = RecoveredWrites.givenUp(graph, from, to);
     Doubt recovered = RecoveredWrites.recoveredAfter(graph, record, from, to);
-    if (givenUp.length == 0 || recovered != null || !use.wasRead(Channels.JOURNAL, from, frontier)) {
+    if (givenUp.length == 0
+        || recovered != null
+        || !use.wasRead(Channels.JOURNAL, from, frontier)) {
       return recovered;
     }
     long since = from - graph.skewSince(from);

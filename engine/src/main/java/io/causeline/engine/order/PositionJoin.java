@@ -301,7 +301,10 @@ final class PositionJoin {
 
   /** The confirmations of the journal's event that a read may have read. */
   Stream<CrossingRecord> confirmationsOf(CrossingRecord read) {
-    return confirmationKeys(read).boxed().flatMap(this::found).filter(it -> it.mark == Mark.CONFIRMED);
+    return confirmationKeys(read)
+        .boxed()
+        .flatMap(this::found)
+        .filter(it -> it.mark == Mark.CONFIRMED);
   }
 
   /** The confirmation of an atomic write's last event comes after those of all the others. */
@@ -312,8 +315,7 @@ final class PositionJoin {
   }
 
   boolean wantConfirmations(List<CrossingRecord> reads) {
-    return records.want(
-        reads.stream().flatMapToLong(PositionJoin::confirmationKeys), since, end);
+    return records.want(reads.stream().flatMapToLong(PositionJoin::confirmationKeys), since, end);
   }
 
   /** The confirmation that follows a {@code persists}, or null. */

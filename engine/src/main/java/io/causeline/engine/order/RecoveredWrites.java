@@ -1,12 +1,12 @@
 package io.causeline.engine.order;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.causeline.engine.protocol.Walk;
-import io.causeline.engine.protocol.Vertex;
-import io.causeline.engine.protocol.OpenWrite;
-import io.causeline.engine.protocol.Channels;
-import io.causeline.engine.plan.Answer;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Channels;
+import io.causeline.engine.protocol.OpenWrite;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveredWrites {
   private RecoveredWrites() {}
 
-  /** The order of a {@code persists} and a record, given what a search from that event has found. */
+  /**
+   * The order of a {@code persists} and a record, given what a search from that event has found.
+   */
   static Order orByRecovery(
       Order found, Graph graph, Vertex persists, long record, @Nullable Through through) {
     List<Vertex> writes = Persisted.writesOf(graph, persists);

@@ -1,12 +1,12 @@
 package io.causeline.engine.order;
 
-import io.causeline.wire.RecordKind;
-import io.causeline.wire.Stamp;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

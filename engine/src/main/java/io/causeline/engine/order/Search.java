@@ -1,6 +1,5 @@
 package io.causeline.engine.order;
 
-import io.causeline.wire.EventKind;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
@@ -8,6 +7,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

@@ -122,14 +122,18 @@ public final class CrossingRecord {
     return number("topicId");
   }
 
-  /** Of a write to a journal: the position of its atomic write's last event, or 0 if it is alone. */
+  /**
+   * Of a write to a journal: the position of its atomic write's last event, or 0 if it is alone.
+   */
   public long lastPosition() {
     return code("last");
   }
 
   /** Whether both are events of one atomic write, given that no other write lies between them. */
   public boolean isStoredWith(CrossingRecord later) {
-    return lastPosition() != 0 && lastPosition() != position && lastPosition() == later.lastPosition();
+    return lastPosition() != 0
+        && lastPosition() != position
+        && lastPosition() == later.lastPosition();
   }
 
   public long writeClock() {

@@ -69,7 +69,9 @@ public final class Routing {
   /** Who takes this message: the actor, or the relay that its set-up has returned. */
   static TracedActor takerOf(TracedActor actor, Object message) {
     TracedActor router = actor.router;
-    return router == null || (!router.isController() && isAdapted(router, message)) ? actor : router;
+    return router == null || (!router.isController() && isAdapted(router, message))
+        ? actor
+        : router;
   }
 
   /** A topic has an adapter of its own, for the receptionist's listings. */

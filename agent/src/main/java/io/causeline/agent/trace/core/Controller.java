@@ -1,9 +1,9 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
@@ -202,7 +202,8 @@ public final class Controller {
       frame.recordDeferred();
       if (part == Part.CONFIRMED && inHand != Part.CONFIRMATION && !Stamps.isBlank(confirmation)) {
         // It says so again, as at a retry, and that may make up for a message that was lost.
-        Node.recorder().join(frame.context, BuiltIn.REQUEST, confirmation.record, confirmation.tick);
+        Node.recorder()
+            .join(frame.context, BuiltIn.REQUEST, confirmation.record, confirmation.tick);
       }
       sendFrom(frame.context, message, out);
     }

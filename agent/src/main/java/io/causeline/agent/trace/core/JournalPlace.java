@@ -141,7 +141,8 @@ public final class JournalPlace {
       awaited = new AwaitedWrites();
     }
     if (awaited != null) {
-      awaited.add(Frames.current().top(), number, state(), last == null ? 0 : stateAt(numberOf(last)));
+      awaited.add(
+          Frames.current().top(), number, state(), last == null ? 0 : stateAt(numberOf(last)));
     } else if (number > 0) {
       PersistenceLane.markWriting(state());
     } else {

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import java.util.List;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
@@ -14,6 +13,7 @@ import io.causeline.wire.Stamp;
 import io.causeline.wire.Texts;
 import io.causeline.wire.WriteOutcome;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

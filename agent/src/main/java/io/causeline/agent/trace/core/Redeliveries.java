@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.Stamps;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.causeline.agent.trace.fetched;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
@@ -11,6 +9,8 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Waits;
 import java.lang.ref.WeakReference;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.streams;
 
-import org.jspecify.annotations.Nullable;
 import static io.causeline.recorder.ElementCauses.NONE;
 
 import io.causeline.agent.trace.Reflect;
@@ -8,6 +7,7 @@ import io.causeline.recorder.ElementCauses;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the elements that never reached a stage which ends before its input does, as {@code take}

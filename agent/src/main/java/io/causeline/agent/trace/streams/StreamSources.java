@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.streams;
 
-import org.jspecify.annotations.Nullable;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Loaders;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which sources may bring order from outside, as one that polls a table does. The elements of
@@ -199,7 +199,8 @@ final class StreamSources {
     StreamStage[] found = {null};
     Predicate<Object> isStage =
         logic -> {
-          if (logic instanceof StreamPart part && part.causelineFollowed() instanceof StreamStage it) {
+          if (logic instanceof StreamPart part
+              && part.causelineFollowed() instanceof StreamStage it) {
             found[0] = it;
           }
           return found[0] != null;

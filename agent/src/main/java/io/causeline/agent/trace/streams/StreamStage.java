@@ -1,7 +1,5 @@
 package io.causeline.agent.trace.streams;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.causeline.recorder.ElementCauses.NONE;
 import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
@@ -14,6 +12,8 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.ElementCauses;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +66,7 @@ public final class StreamStage {
 
   /** For a boundary, the actor that sends it elements, once that is known. */
   private @Nullable StreamActor upstream;
+
   private @Nullable ElementGroup group;
   private final @Nullable Window window;
   private final @Nullable ArrayDeque<ElementCauses> boundary;
