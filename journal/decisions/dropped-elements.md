@@ -11,6 +11,6 @@
 
 Each stage notes what it had dropped at its first push and at its latest. While no stage between it and the end has read ahead, the latest is sure. Otherwise the first is, and behind a stage with several inputs neither. If a stage has dropped more than that, and those causes are not among the known ones, the result's causes are incomplete.
 
-The walk cannot enter a substream or cross `async`. There each stream's actor counts the stages that have given out an element after dropping another. A boundary reads its sender's count as an element arrives, so a stream that drops nothing stays exact across it.
+The walk cannot enter a substream or cross `async`. There each stream's actor counts the stages that may have dropped an element. At first only those counted that had also given one out, and one stream in 3,000 drawn ones showed why that is wrong: a filter that drops all, before `concat`. A boundary reads its sender's count as an element arrives, so a stream that drops nothing stays exact across it.
 
 **Tests.** `StreamResultsIT` demands exact causes for the plain cases, and that a bystander is known not to be one. For the drawn streams it allows unknown.

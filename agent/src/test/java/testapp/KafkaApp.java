@@ -390,7 +390,7 @@ public final class KafkaApp {
         "transfer",
         () -> {
           while (!transfers.tryTransfer(requireNonNull(record.get()).value())) {
-            Thread.yield();
+            Thread.onSpinWait();
           }
         });
     Errand.await(taken, 1);

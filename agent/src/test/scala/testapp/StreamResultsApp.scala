@@ -80,6 +80,7 @@ object StreamResultsApp {
     for (operators <- List(named("filter"), named("collect", "map"), named("drop"), named("lastGroup"), named("lastWindow")))
       play(shared, "exact", operators, head, held = false, exact = true)
     play(shared, "exact", named("filter", "take"), seq, held = false, exact = true)
+    for (operator <- dropping) play(shared, "apart", operator :: named("async", "map"), head, held = false)
     for (name <- List("dropHead", "dropTail", "dropBuffer", "recover")) play(shared, "exact", named(name), seq, held = true, exact = true)
     for (operator <- passing) play(shared, "exact", List(operator), head, held = false, exact = true)
     for (operator <- all; terminal <- List(head, seq); held <- List(false, true)) play(shared, "one", List(operator), terminal, held)

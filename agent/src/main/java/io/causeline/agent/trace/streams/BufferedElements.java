@@ -77,7 +77,9 @@ public final class BufferedElements {
 
   /** Notes that an overflow has dropped the newest. */
   public void dropLast() {
-    stage.end.keep(causes.pollLast());
+    if (!causes.isEmpty()) {
+      stage.skip(causes.removeLast());
+    }
   }
 
   /** Notes that the stage's end may overtake all that are here. */
@@ -97,7 +99,7 @@ public final class BufferedElements {
   /** A buffer that overflows may drop its oldest elements, or all. */
   private void keepLatest(long count) {
     while (causes.size() > count) {
-      stage.end.keep(causes.remove());
+      stage.skip(causes.remove());
     }
   }
 }

@@ -88,6 +88,7 @@ enum StageKind {
   private static final ClassFacts<Boolean> DIVIDES = among("Partition|Balance|WireTap");
   private static final ClassFacts<Boolean> REPLACES = among("OrElse|RecoverWith");
 
+  private static final ClassFacts<Boolean> MIXES = among("Merge\\w*|Interleave|Concat|OrElse|Zip\\w*");
   private static final ClassFacts<Boolean> SUBSTREAMS_SOURCE = among("SubSource");
 
   private final Pattern classes;
@@ -116,6 +117,10 @@ enum StageKind {
   /** Whether it may give out another source's elements only because of how its input has ended. */
   static boolean replaces(Object logic) {
     return REPLACES.get(logic.getClass());
+  }
+
+  static boolean mixes(Object logic) {
+    return MIXES.get(logic.getClass());
   }
 
   static boolean isSubstreamsSource(Object logic) {

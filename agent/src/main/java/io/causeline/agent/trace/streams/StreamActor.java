@@ -53,7 +53,7 @@ public final class StreamActor extends ElementRecorder implements RunsStream {
   private @Nullable ElementCauses latest;
   private long latestsTurn;
 
-  /** How many of its stages have given out an element after dropping another. */
+  /** How many of its stages may have dropped an element whose causes the others lack. */
   volatile int dropping;
 
   private StreamActor(TracedActor traced) {

@@ -34,7 +34,7 @@ final class StreamEnd {
   private ElementCauses beforeLatest = NONE;
   private boolean hasReleasedLatest;
 
-  /** Whether it has given out an element that lacks some of those causes. */
+  /** Whether it may have dropped an element whose causes the others lack. */
   private boolean hasLeftOut;
 
   StreamEnd(StreamActor actor, boolean mayRecord) {
@@ -66,6 +66,10 @@ final class StreamEnd {
       requests = mayRecord ? actor.both(requests, owed) : requests.andIfFew(owed);
     }
     owed = null;
+  }
+
+  boolean owesLatest() {
+    return owed != null;
   }
 
   void passOn() {

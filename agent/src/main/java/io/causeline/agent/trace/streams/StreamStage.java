@@ -48,6 +48,9 @@ public final class StreamStage {
 
   private final ElementCauses start;
 
+  /** Whether any stage of its stream has several inputs. */
+  private final boolean isMixed;
+
   /** The causes that a stage's own state may add. */
   private final ElementCauses ofState;
 
@@ -73,7 +76,8 @@ public final class StreamStage {
   public final @Nullable AwaitedResult result;
 
   private StreamStage(
-      StreamActor actor, Object logic, StageKind kind, ElementCauses start, boolean isGathered) {
+      StreamActor actor, Object logic, StageKind kind, ElementCauses start, boolean isGathered, boolean isMixed) {
+    this.isMixed = isMixed;
     this.actor = actor;
     this.logic = logic;
     this.kind = kind;
@@ -108,16 +112,18 @@ public final class StreamStage {
     ElementCauses start = actor.takeArriving();
     StageKind[] kinds = new StageKind[logics.length];
     boolean isGathered = false;
+    boolean isMixed = false;
     for (int at = 0; at < logics.length; at++) {
       kinds[at] = StageKind.of(logics[at]);
       isGathered |= kinds[at].folds();
+      isMixed |= StageKind.mixes(logics[at]);
     }
     for (int at = 0; at < logics.length; at++) {
       ((StreamPart) logics[at])
           .causelineFollowed(
               kinds[at] == StageKind.UNKNOWN
                   ? StageNames.behind(logics[at])
-                  : new StreamStage(actor, logics[at], kinds[at], start, isGathered));
+                  : new StreamStage(actor, logics[at], kinds[at], start, isGathered, isMixed));
     }
   }
 
@@ -183,7 +189,9 @@ public final class StreamStage {
     } else {
       enterOnDemand();
       if (event != null && ENDS_SUBSTREAM.get(event.getClass())) {
-        end.addInputsEnd(actor.takeArriving());
+        ElementCauses ofSubstream = actor.takeArriving();
+        end.addInputsEnd(ofSubstream);
+        end.keep(ofSubstream);
         isOnEnd = true;
       }
     }
@@ -251,9 +259,17 @@ public final class StreamStage {
     takeNew(kind == StageKind.TAKES_FIRST ? EarlierElements.add(causes, this, true) : causes);
   }
 
-  /** Notes that it has let an element go without taking it, as {@code drop} does. */
+  /** Notes that it has let an element go, as {@code drop} or a full buffer does. */
   public void skip(ElementCauses causes) {
     end.keep(causes);
+    noteLeftOut(causes);
+  }
+
+  /** A fixed source's elements all have one cause, unless they are mixed with others. */
+  private void noteLeftOut(ElementCauses element) {
+    if ((element != start || isMixed) && !kind.actsOnEnd()) {
+      end.leaveOut();
+    }
   }
 
   private ElementCauses accumulate(ElementCauses more) {
@@ -450,6 +466,9 @@ public final class StreamStage {
     } else if (inHand != null && hasGrabbed) {
       held = kind.keepsResults() && result != null ? result.causesSoFar() : held;
       end.updateLatest(kind.keepsResults() ? held : inHand);
+      if (end.owesLatest()) {
+        noteLeftOut(inHand);
+      }
     }
     if (group != null) {
       group.updateLatest(inHand);
