@@ -88,7 +88,8 @@ enum StageKind {
   private static final ClassFacts<Boolean> DIVIDES = among("Partition|Balance|WireTap");
   private static final ClassFacts<Boolean> REPLACES = among("OrElse|RecoverWith");
 
-  private static final ClassFacts<Boolean> MIXES = among("Merge\\w*|Interleave|Concat|OrElse|Zip\\w*");
+  private static final ClassFacts<Boolean> MIXES =
+      among("Merge\\w*|Interleave|Concat|OrElse|Zip\\w*");
   private static final ClassFacts<Boolean> SUBSTREAMS_SOURCE = among("SubSource");
 
   private final Pattern classes;

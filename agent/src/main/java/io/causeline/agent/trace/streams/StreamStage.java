@@ -76,7 +76,12 @@ public final class StreamStage {
   public final @Nullable AwaitedResult result;
 
   private StreamStage(
-      StreamActor actor, Object logic, StageKind kind, ElementCauses start, boolean isGathered, boolean isMixed) {
+      StreamActor actor,
+      Object logic,
+      StageKind kind,
+      ElementCauses start,
+      boolean isGathered,
+      boolean isMixed) {
     this.isMixed = isMixed;
     this.actor = actor;
     this.logic = logic;
