@@ -68,6 +68,9 @@ final class Ruling {
   /** Null if the clause counts no steps, or it is too early to. */
   StepWindow.@Nullable Count steps;
 
+  /** While there is no count: when one may be needed, unless a step wakes the key sooner. */
+  long countsAt;
+
   /** Whether every event in the window so far surely does not count. */
   boolean unmatched;
 

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Search;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class StepWindow {
   /** In a note, in place of a count. The rest of the note then says why there is none. */
   private static final int UNCOUNTABLE = Stamp.OWN;
+
+  private static final long SLEEP_MICROS_MAX = 3 * Timing.PROMISE;
 
   private static final Doubt[] DOUBTS = Doubt.values();
 
@@ -139,17 +142,45 @@ final class StepWindow {
    * idle actor costs no question, and then its next step wakes the trigger.
    */
   boolean mayPutOffCount(Trial trial) {
-    Role role = key.type(trial.cell).role;
-    boolean isAnothers =
-        row.is(trial.cell, Cell.ON_STRAND)
-            || !(role.lacksKind() || role.kinds().contains(trial.check.steppedKind()));
     long frontier = key.moment.frontier();
     Count known = noted(trial);
     return known.steps == 0
         && known.doubt == null
         && known.undecided == null
-        && tookAtMost(trial.check.clause.withinSteps(), trial, frontier, isAnothers)
+        && tookAtMost(trial.check.clause.withinSteps(), trial, frontier, isAnothers(trial))
         && !tookAtMost(0, trial, frontier, false);
+  }
+
+  /** Whether the trigger surely lies in no step of the actor whose steps are counted. */
+  private boolean isAnothers(Trial trial) {
+    Role role = key.type(trial.cell).role;
+    return row.is(trial.cell, Cell.ON_STRAND)
+        || !(role.lacksKind() || role.kinds().contains(trial.check.steppedKind()));
+  }
+
+  /**
+   * For a count that is put off: has the key woken by the first step that could change that.
+   * Returns when it must be visited even so, before the outlines or the records are gone.
+   */
+  long sleep(Trial trial) {
+    long frontier = key.moment.frontier();
+    long soon = frontier + key.scope.stepWait.micros();
+    long address = trial.stepper().address();
+    long from = earliestAfter(trial);
+    if (isAnothers(trial) && key.scope.recentSteps.lastHeardBefore(address, from)) {
+      long length = Math.min(SLEEP_MICROS_MAX, (frontier - key.moment.horizon()) / 4);
+      return sleep(address, from, Math.max(soon, frontier + length));
+    }
+    long forgottenAt = from + RecentSteps.REACH_MICROS;
+    return forgottenAt > soon && tookAtMost(trial.check.clause.withinSteps(), trial, frontier, false)
+        ? sleep(address, 0, forgottenAt)
+        : soon;
+  }
+
+  private long sleep(long address, long from, long due) {
+    key.scope.sleepers.add(address, from, row.key, due);
+    key.watched.add(address);
+    return due;
   }
 
   /** Whether the outlines show no more steps from the trigger on, over all incarnations. */
@@ -289,8 +320,7 @@ final class StepWindow {
     if (doubt == null) {
       Vertex trigger = count.steps > 0 ? null : key.vertex(trial.cell);
       int wanted = trial.check.clause.withinSteps() + 1 - count.steps;
-      Steps.Found found =
-          Steps.firstAfter(key.graph(), trial.stepper(), trigger, from, until, wanted);
+      Steps.Found found = firstAfter(trial, trigger, from, until, wanted);
       List<Vertex> steps = found.steps();
       Vertex last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
       long through = last != null && steps.size() == wanted ? last.clock : until;
@@ -318,6 +348,22 @@ final class StepWindow {
     }
     count = doubt == null ? count : new Count(0, 0, Stamp.NONE, key.lossOrDelay(doubt));
     return doubt == Doubt.UNDECIDED ? count : note(trial, count);
+  }
+
+  /** The outlines tell where a backlog of older messages ends, so its steps need not be listed. */
+  private Steps.Found firstAfter(
+      Trial trial, @Nullable Vertex trigger, long from, long until, int wanted) {
+    long earliest = earliestAfter(trial);
+    long unheardAt =
+        trigger == null || trial.check.asksAgainLater || !trustsNews(trial, until)
+            ? 0
+            : key.scope.recentSteps.unheardAt(trial.stepper().address(), earliest, until);
+    boolean skips =
+        trigger != null
+            && unheardAt > from
+            && Steps.hadNotHeard(key.graph(), trial.stepper(), trigger, earliest, unheardAt, until);
+    return Steps.firstAfter(
+        key.graph(), trial.stepper(), trigger, from, skips ? unheardAt : from, until, wanted);
   }
 
   /**

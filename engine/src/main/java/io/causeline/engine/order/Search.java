@@ -335,10 +335,7 @@ public final class Search {
    * messages, as in a backlog, the search need not go through them slice by slice.
    */
   private boolean mayHaveHeard(Vertex record) {
-    return record.newsAge == 0
-        || record.clock - record.newsAge >= earliest
-        || from.mayBeInOrderOf(record)
-        || record.type.hidesCauses()
+    return !record.hadNotHeardOf(from, earliest)
         // A lost node's clock may be wrong, and then its stamps make old news of new messages.
         || graph.coverage.lacksLinks(since, record.clock);
   }

@@ -52,11 +52,12 @@ public final class Steps {
    * all later ones are, so a binary search finds the first. Some may be undecided.
    *
    * @param trigger null if every step from {@code from} on is known to be after it
+   * @param listedFrom no step before this time is after it
    */
   public static Found firstAfter(
-      Graph graph, Stepper actor, @Nullable Vertex trigger, long from, long until, int wanted) {
+      Graph graph, Stepper actor, @Nullable Vertex trigger, long from, long listedFrom, long until, int wanted) {
     for (int limit = Math.max(FIRST_LIMIT, 2 * wanted); ; limit *= 8) {
-      Reply reply = list(graph, actor, from, until, limit);
+      Reply reply = list(graph, actor, listedFrom, until, limit);
       List<Vertex> steps = inOrder(reply, actor);
       graph.spend(2L * reply.records.size());
       int first = 0;
@@ -83,6 +84,19 @@ public final class Steps {
         return new Found(steps.subList(first, end), doubt);
       }
     }
+  }
+
+  /**
+   * Whether an actor's steps from {@code at} on show that none of its earlier ones follows a
+   * trigger. An outline can only suggest that, since it knows actors by their fingerprints.
+   *
+   * @param earliest nothing with a lower clock follows the trigger
+   */
+  public static boolean hadNotHeard(
+      Graph graph, Stepper actor, Vertex trigger, long earliest, long at, long until) {
+    List<Vertex> steps = inOrder(list(graph, actor, at, until, FIRST_LIMIT), actor);
+    return steps.stream().allMatch(step -> step.actor == steps.get(0).actor)
+        && steps.stream().anyMatch(step -> step.hadNotHeardOf(trigger, earliest));
   }
 
   /**

@@ -394,6 +394,7 @@ final class Pass {
             : unknownStepsUntil;
     if (unknownStepsUntil > moment.previousFrontier()) {
       scope.watches.wakeAll(woken);
+      scope.sleepers.wakeAll(woken);
     }
     for (Delivery delivery : deliveries) {
       if (delivery.outline.stepped().length > 0) {
@@ -402,6 +403,12 @@ final class Pass {
     }
     withLaterSteps.removeIf(slice -> slice.outline.extent().latest() <= moment.previousFrontier());
     withLaterSteps.forEach(slice -> scope.watches.wake(slice::stepped, woken));
+    if (!scope.sleepers.isEmpty()) {
+      for (Delivery slice : withLaterSteps) {
+        scope.sleepers.wake(slice.stepped(), scope.coverage.clocks::skewSince, woken);
+      }
+      scope.sleepers.tidy(moment.previousFrontier());
+    }
     return woken;
   }
 

@@ -145,6 +145,18 @@ public final class Vertex {
     return actor == other.actor && node() == other.node();
   }
 
+  /**
+   * Whether its news shows that none of its actor's earlier records follows an event.
+   *
+   * @param earliest nothing with a lower clock follows that event
+   */
+  public boolean hadNotHeardOf(Vertex event, long earliest) {
+    return newsAge != 0
+        && clock - newsAge < earliest
+        && !event.mayBeInOrderOf(this)
+        && !type.hidesCauses();
+  }
+
   /** Whether this may lie in the own order of another record's actor, on that one's node. */
   public boolean mayBeInOrderOf(Vertex record) {
     if (onStrand || node() != record.node()) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecentSteps {
   private static final int SLICES_KEPT = 64;
 
+  /** How far back it knows. */
+  public static final long REACH_MICROS = SLICES_KEPT * Slices.MICROS;
+
   /**
    * Another actor's record, which steps may follow.
    *
@@ -91,6 +94,28 @@ public final class RecentSteps {
       }
     }
     return false;
+  }
+
+  /** Whether the last step of the actors with an address had heard of nothing from a time on. */
+  public boolean lastHeardBefore(long address, long time) {
+    int fingerprint = Outline.fingerprint(address);
+    for (Taken slice : taken) {
+      if (slice.actors.stepsOf(fingerprint) > 0) {
+        return slice.actors.newsOf(fingerprint) < time;
+      }
+    }
+    return false;
+  }
+
+  /** The start of the last slice, up to a time, of whose last such step that holds; or 0. */
+  public long unheardAt(long address, long time, long until) {
+    int fingerprint = Outline.fingerprint(address);
+    for (Taken slice : taken) {
+      if (slice.slice <= Slices.of(until) && slice.actors.newsOf(fingerprint) < time) {
+        return Slices.firstMicro(slice.slice);
+      }
+    }
+    return 0;
   }
 
   /** Whether feeds show that none of an actor's records, up to one of them, follows an event. */

@@ -8,6 +8,7 @@ import io.causeline.engine.state.HeldBack;
 import io.causeline.engine.state.KeptSuspects;
 import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.state.ShownSuspects;
+import io.causeline.engine.state.Sleepers;
 import io.causeline.engine.state.Watches;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -20,12 +21,16 @@ public final class JudgedPartition {
   public final int partition;
   public final Coverage coverage;
   public final Watches watches = new Watches();
+  public final Sleepers sleepers = new Sleepers();
   public final RecentSteps recentSteps = new RecentSteps();
   public final EndedHistories ended = new EndedHistories();
   public final HeldBack heldBack = new HeldBack();
   public final KeptSuspects keptSuspects = new KeptSuspects();
   public final StepWait stepWait = new StepWait();
   public final Output output = new Output();
+
+  /** How many first receives it may seek as soon as they are overdue. */
+  public final Budget earlySeeks = new Budget(2, 4);
 
   public final ShownSuspects suspects;
 
