@@ -52,6 +52,33 @@ class LateSearchesTest {
     assertThat(scene.engine.questions()).isZero();
   }
 
+  /** A burst's slices are linked seconds apart, by monitors that are short of room and of time. */
+  @ParameterizedTest
+  @ValueSource(strings = {"linked long ago", "not answering"})
+  void norDoesASliceOfThePresentWithALargeError(String earlierSlice) throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    scene.pass(ofSeconds(3));
+    Entity dock = scene.east.start("Dock", 1);
+    Entity truck = scene.west.start("Truck", 7);
+    stateClockErrors(scene);
+    scene.pass(ofMillis(100));
+    scene.east.start("Clerk", 1).stops();
+    for (int step = 0; step < 10; step++) {
+      truck.wakes();
+    }
+    truck.receives(dock.wakes().sends(new Release(7))).sends(new Confirm(7));
+    stateClockErrors(scene);
+    if (earlierSlice.equals("linked long ago")) {
+      scene.fallBehind(ofSeconds(35));
+    } else {
+      scene.delayMessages(ofMillis(400));
+    }
+    scene.pass(ofSeconds(8));
+
+    assertThat(scene.counts("confirmed").held()).isOne();
+    assertThat(scene.engine.questions()).isZero();
+  }
+
   private static void stateClockErrors(Scene scene) {
     scene.east.statesClockError(ofMillis(60));
     scene.west.statesClockError(ofMillis(60));

@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.peer.Overload;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
@@ -326,6 +327,9 @@ public final class Exchange {
     if (!stages.intake.hasStarted() || !peers.inTouchFor(0) || !majorityStores(live)) {
       silence.couldNotListen(monotonic);
     }
+    if (Overload.holds(live.values())) {
+      silence.excuse(isStarved() ? view.roster().stream().map(NodeState::id) : connectedNodes(), monotonic);
+    }
     if (!peers.justPaused()) {
       var signs = new Staffing.Signs(Surroundings.isIdle(view), isStarved(), peers::hasStopped);
       staffing.tick(around.ledger(), live, leads && peers.inTouchFor(0), signs, monotonic);
@@ -341,6 +345,11 @@ public final class Exchange {
       unheardRaces.flag(view, stages.rulebook.current().rules());
       unreadJoins.flag(view, stages.rulebook.current().rules(), clock.now());
     }
+  }
+
+  private Stream<Integer> connectedNodes() {
+    return Stream.concat(Stream.of(agents), peers.live().stream().map(it -> it.details().agents()))
+        .flatMap(each -> each.keySet().stream());
   }
 
   /** After a restart of all monitors, this is all that tells the agents where to go on. */

@@ -1,5 +1,7 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.peer.Overload;
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Phase;
@@ -203,7 +205,8 @@ public final class Stages {
     List<MonitorState> live = new ArrayList<>(List.of(standing()));
     around.peers().live().forEach(peer -> live.add(peer.standing()));
     calm = Calm.holds(around.ledger().view(), live, around.clock().now());
-    intake.useLongRounds(calm);
+    intake.monitorsAre(
+ calm ? Busyness.CALM : Overload.holds(live) ? Busyness.OVERLOADED : Busyness.USUAL);
   }
 
   /** Whether a recovery has begun another history than theirs. Any thread may ask. */

@@ -98,6 +98,14 @@ final class SimAgent {
     dead = true;
   }
 
+  /** Its machine lives on, and so closes the connection. */
+  void killProcess() {
+    kill();
+    if (connection != null) {
+      connection.hangUp();
+    }
+  }
+
   void exit() {
     if (running()) {
       recorder().close();

@@ -1,5 +1,6 @@
 package io.causeline.monitor.leader;
 
+import java.util.stream.Stream;
 import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -46,6 +47,10 @@ public final class Silence {
   private final Consumer<NodeState> neverHeard;
   private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Advance> advances = new HashMap<>();
+
+  /** When each node last had the overload for an excuse, on the monotonic clock. */
+  private final Map<Integer, Long> excusedAt = new HashMap<>();
+
   private long deafUntil;
   private int lastStandIn;
 
@@ -74,6 +79,14 @@ public final class Silence {
     deafUntil = monotonic;
   }
 
+  /**
+   * Says that overloaded monitors may be what keeps these nodes' batches from being confirmed.
+   * Checking has other work meanwhile, so nothing would be gained by going on without them.
+   */
+  public void excuse(Stream<Integer> nodes, long monotonic) {
+    nodes.forEach(node -> excusedAt.put(node, monotonic));
+  }
+
   /** Call it only while this monitor leads. {@code now} is cluster time. */
   public void judge(View view, long now, long monotonic) {
     boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
@@ -83,12 +96,14 @@ public final class Silence {
     // A link that never catches up would otherwise keep checking far behind, and so excuse itself.
     stragglersSince = mayBlame && waitsForStragglers(view, checked, now) ? stragglersSince : now;
     afterOutage &= now - stragglersSince < Timing.PROMISE;
+    excusedAt.values().removeIf(at -> monotonic - at > GRACE_MICROS);
     for (NodeState node : view.roster()) {
       if (NodeMarks.hasEnded(node)) {
         advances.remove(node.id());
         flagIfItOnlyStoodIn(node, now);
       } else if (!beingWritten.contains(node.id())) {
-        judge(node, marks.of(node.id()), mayBlame, afterOutage, checked, now);
+        boolean isToBlame = mayBlame && !excusedAt.containsKey(node.id());
+        judge(node, marks.of(node.id()), isToBlame, afterOutage, checked, now);
       }
     }
   }

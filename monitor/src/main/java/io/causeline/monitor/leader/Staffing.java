@@ -1,5 +1,6 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.monitor.peer.Overload;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
@@ -37,10 +38,12 @@ public final class Staffing {
   /** While heartbeats are prompt, one that is not heard in an overload gets only this long. */
   private static final long PAUSE_MICROS = Timing.RETRY / 2;
 
+  /** The longest that one is waited for, however long the backlog is. */
+  private static final long SPARE_MICROS_MAX = Timing.PROMISE;
+
   /** After an outage the monitors do not all find the ledger at the same moment. */
   private static final long REGROUPING_MICROS = 2 * Timing.RETRY;
 
-  private static final int BUSY_PERCENT = 75;
 
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
@@ -125,17 +128,19 @@ public final class Staffing {
             || live.values().stream().anyMatch(it -> it.judging().isFarBehind());
     // Moving a worker's share costs more than a short wait if the others could not carry it.
     boolean patient =
-        best.size() < MonitorState.COPIES || load >= BUSY_PERCENT || overloaded || regrouping;
+        best.size() < MonitorState.COPIES || load >= Load.BUSY_PERCENT || overloaded || regrouping;
+    // In a long backlog nothing is in time anyway, and a takeover would replay much of it.
+    long spare = Math.min(Overload.leastBacklog(live.values()) - Timing.OVERLOADED, SPARE_MICROS_MAX);
     unfitSince.forEach(
         (name, since) -> {
           // One that is not heard may only be starved too, or be collecting the garbage of a burst.
           MonitorState standing = live.get(name);
-          boolean mayBeSlow = signs.isStarved || (overloaded && now - since < PAUSE_MICROS);
+          boolean mayBeSlow = signs.isStarved || (overloaded && now - since < Math.max(PAUSE_MICROS, spare));
           boolean alive = standing != null || (mayBeSlow && !signs.hasStopped.test(name));
           // One that has restarted is cold, and would hold up those that are under way.
           boolean cold =
               standing != null && standing.judging().held() == 0 && underWay && !regrouping;
-          if (patient && alive && !cold && now - since < STUMBLE_MICROS) {
+          if (patient && alive && !cold && now - since < Math.max(STUMBLE_MICROS, spare)) {
             best.add(name);
           }
         });

@@ -13,6 +13,7 @@ import io.causeline.wire.ByteWriter;
 public record Load(int percent, int need) {
   public static final Load NONE = of(0);
   public static final long WINDOW_MICROS = 2_000_000;
+  public static final int BUSY_PERCENT = 75;
   public static final int SATURATED_PERCENT = 90;
 
   /** Of a monitor that keeps pace. */

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper;
 
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.RecorderConfig;
@@ -83,7 +84,7 @@ class RoundsTest {
     now += millis * MILLI;
     AgentMessage.Ping ping = pings.due(clock, now);
     if (ping != null) {
-      pings.answered(new AgentMessage.Pong(ping.nonce(), now / 1000, 0, 0, longRounds), clock, now);
+      pings.answered(new AgentMessage.Pong(ping.nonce(), now / 1000, 0, 0, longRounds ? Busyness.CALM : Busyness.USUAL), clock, now);
     }
     return pings.confirmed();
   }

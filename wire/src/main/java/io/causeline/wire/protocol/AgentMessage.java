@@ -154,14 +154,22 @@ public sealed interface AgentMessage {
    * error bound.
    *
    * @param heldMicros from the ping's arrival to the reading of that time
-   * @param longRounds whether batches may wait for {@link Slices#IN_A_LONG_ROUND a long round}
    */
-  record Pong(long nonce, long time, long error, long heldMicros, boolean longRounds)
+  record Pong(long nonce, long time, long error, long heldMicros, Busyness busyness)
       implements AgentMessage {
     /** An answer that is given at once. */
     public Pong(long nonce, long time, long error) {
-      this(nonce, time, error, 0, false);
+      this(nonce, time, error, 0, Busyness.USUAL);
     }
+  }
+
+  /** How busy the monitors are. Agents of 0.8.0 take all but the first for the second. */
+  enum Busyness {
+    USUAL,
+    /** Batches may wait for {@link Slices#IN_A_LONG_ROUND a long round}. */
+    CALM,
+    /** They answer late by their own fault, and have no use for further batches yet. */
+    OVERLOADED
   }
 
   /**

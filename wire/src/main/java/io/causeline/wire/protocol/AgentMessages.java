@@ -133,7 +133,7 @@ public final class AgentMessages {
       out.writeLong(pong.time());
       out.writeLong(pong.error());
       out.writeLong(pong.heldMicros());
-      out.writeBoolean(pong.longRounds());
+      out.writeByte(pong.busyness().ordinal());
     } else if (message instanceof AgentMessage.Hello hello) {
       out.writeByte(HELLO);
       out.writeInt(MAGIC);
@@ -200,7 +200,7 @@ public final class AgentMessages {
       case PING -> new AgentMessage.Ping(in.readLong());
       case PONG ->
           new AgentMessage.Pong(
-              in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
+              in.readLong(), in.readLong(), in.readLong(), in.readLong(), readOneOf(AgentMessage.Busyness.values(), "busyness", in));
       case HELLO -> readHello(in);
       case WELCOME ->
           new AgentMessage.Welcome(
@@ -212,7 +212,7 @@ public final class AgentMessages {
               readTexts(in));
       case MEMBERS -> new AgentMessage.Members(readTexts(in));
       case FORKS -> new AgentMessage.Forks(rest(in));
-      case REFUSED -> new AgentMessage.Refused(readReason(in), in.readUTF());
+      case REFUSED -> new AgentMessage.Refused(readOneOf(AgentMessage.Reason.values(), "reason", in), in.readUTF());
       case PLAN -> {
         boolean off = in.readBoolean();
         long keyPrint = in.readLong();
@@ -258,12 +258,12 @@ public final class AgentMessages {
         Deploy.read(in));
   }
 
-  private static AgentMessage.Reason readReason(DataInputStream in) throws IOException {
+  private static <T> T readOneOf(T[] all, String what, DataInputStream in) throws IOException {
     int code = in.readUnsignedByte();
-    if (code >= AgentMessage.Reason.values().length) {
-      throw new ProtocolException("unknown reason " + code);
+    if (code >= all.length) {
+      throw new ProtocolException("unknown " + what + " " + code);
     }
-    return AgentMessage.Reason.values()[code];
+    return all[code];
   }
 
   private static List<String> readTexts(DataInputStream in) throws IOException {

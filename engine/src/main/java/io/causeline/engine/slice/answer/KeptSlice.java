@@ -83,7 +83,7 @@ public final class KeptSlice {
   /** Whether the cells are held back for the {@code WitnessExchange}. */
   public boolean awaitsWitnesses;
 
-  /** It is kept for as long as the cells are, or made again for one reply. */
+  /** It is kept a while longer than the cells are, or made again for the slices that ask. */
   public @Nullable ClockFalls falls;
 
   /** The cells that the exchange has added to, and by partition the receives that it has found. */
@@ -120,6 +120,11 @@ public final class KeptSlice {
     falls = linked.falls();
     linkedAt = now;
     partitionsSent = 0;
+  }
+
+  public void takeFalls(Linked linked, long now) {
+    falls = linked.falls();
+    linkedAt = now;
   }
 
   public void takeLate(OpenWitnesses witnesses) {

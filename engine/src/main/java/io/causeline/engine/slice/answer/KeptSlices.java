@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.answer;
 
+import io.causeline.engine.slice.link.ClockFalls;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
@@ -151,6 +152,8 @@ public final class KeptSlices {
     heapIndexBytes = 0;
     cellBytes = 0;
     long indexRoom = room / 4;
+    long fallsLeft = ClockFalls.SLICES_BACK;
+    long fallsBytes = 0;
     // Late checking links old slices, and all key owners should still find them.
     List<KeptSlice> lastLinkedFirst = new ArrayList<>(slices.descendingMap().values());
     lastLinkedFirst.sort(Comparator.comparingLong(slice -> -slice.linkedAt));
@@ -173,8 +176,12 @@ public final class KeptSlices {
               || age > CELLS_MICROS)) {
         slice.dropCells();
       }
-      if (slice.outline == null && age > Timing.RETRY) {
-        slice.falls = null;
+      // The next slices may be linked long after this one, and will ask it whether a clock fell.
+      if (slice.outline == null && slice.falls != null) {
+        long bytes = slice.falls.heapBytes();
+        boolean stays = age <= Timing.RETRY || (fallsLeft-- > 0 && fallsBytes + bytes < room / 16);
+        fallsBytes += stays ? bytes : 0;
+        slice.falls = stays ? slice.falls : null;
       }
       cellBytes += slice.cellBytes;
       long indexBytes = slice.index == null ? 0 : slice.index.heapBytes();
@@ -193,7 +200,7 @@ public final class KeptSlices {
         remove(slice);
       }
     }
-    heldBytes += cellBytes + heapIndexBytes;
+    heldBytes += cellBytes + fallsBytes + heapIndexBytes;
     share.hold(heldBytes);
     offHeap.entrySet().removeIf(entry -> releaseIfUnused(entry.getKey(), entry.getValue()));
   }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * errors of its own two nodes. It says nothing of the nodes that it lacks, which are losses.
  */
 public final class ClockFalls {
+  /** Two clocks' errors reach this far, with a record that lies ahead of its slice. */
+  public static final long SLICES_BACK = 3 * Timing.CLOCK_ERROR_MAX / Slices.MICROS + 1;
+
   /** Small errors vary manyfold. This much reaches no further back than the slice before. */
   private static final long ERROR_ALLOWED_MIN = Slices.MICROS / 4;
 
@@ -127,7 +130,7 @@ public final class ClockFalls {
     return clock < latestUnasked ? 0 : Long.MAX_VALUE;
   }
 
-  long heapBytes() {
+  public long heapBytes() {
     return byActor.heapBytes()
         + (long) Long.BYTES * (edges.length + open.elements().length + 2 * errorByNode.size());
   }

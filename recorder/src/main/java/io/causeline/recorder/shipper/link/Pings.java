@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the ping itself was slow, its answer could hide a jump. The batch then waits for a better
  * one, since any later answer vouches for it as well. If none comes, batches state what the answers
- * allow, short of what would lose their records. See
- * journal/decisions/times-bounded-from-both-sides.md.
+ * allow, short of what would lose their records. Overloaded monitors are slow by their own fault, so
+ * the wait lasts as long as that does. See journal/decisions/times-bounded-from-both-sides.md.
  */
 public final class Pings {
   /** A ping waits this much longer than a round for batches that it could confirm. */
@@ -138,7 +139,7 @@ public final class Pings {
     // The monitor's wait is no part of the round trip.
     long sent = pong.nonce() + Math.min(pong.heldMicros() * 1000, received - pong.nonce());
     int jump = clock.sample(sent, received, pong.time(), pong.error());
-    jump = Math.max(jump, weighDoubt(clock, now));
+    jump = Math.max(jump, weighDoubt(clock, pong.busyness() == Busyness.OVERLOADED, now));
     Notice.Standstill standstill =
         watch.sample(sent, received, pong.time(), pong.error(), clock.aheadMicros());
     int error = Math.max(jump, watch.disputedMicros(clock.aheadMicros()));
@@ -158,7 +159,7 @@ public final class Pings {
     boolean inDoubt = doubt == Doubt.AWAITING_BETTER;
     holdsBack = watch.isUndecided() || inDoubt;
     // A clock that is in any doubt is measured as often as ever.
-    boolean mayRest = pong.longRounds() && !holdsBack && error == 0;
+    boolean mayRest = pong.busyness() == Busyness.CALM && !holdsBack && error == 0;
     slicesInRound = mayRest ? Slices.IN_A_LONG_ROUND : Slices.IN_A_ROUND;
     confirmed = holdsBack ? confirmed : answeredFor;
     // A monitor that read one ping late is running now, so this is the best time for the next.
@@ -167,12 +168,14 @@ public final class Pings {
   }
 
   /** Decides whether batches wait for a better answer. Returns the error that they must state. */
-  private int weighDoubt(MeasuredClock clock, long now) {
+  private int weighDoubt(MeasuredClock clock, boolean isOverloaded, long now) {
     // An outage does not use up the wait for a better answer.
     if (doubt == Doubt.NONE || now - answeredAt > AWAITED_IN_GRAVE_DOUBT) {
       doubt = Doubt.AWAITING_BETTER;
       doubtSince = now;
     }
+    // Nor does an overload. A link that was slow before it is not doubted anew.
+    doubtSince = isOverloaded && doubt == Doubt.AWAITING_BETTER ? now : doubtSince;
     answeredAt = now;
     int error = clock.errorIfFrozen();
     boolean isGrave = error > DOUBT_STATED_MICROS_MAX;

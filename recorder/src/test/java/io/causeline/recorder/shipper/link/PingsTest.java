@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.link;
 
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.RecorderConfig;
@@ -39,6 +40,7 @@ class PingsTest {
   private int delayMillis;
   private int pingDelayMillis;
   private int heldMillis;
+  private Busyness busyness = Busyness.USUAL;
   private int answersFrom;
   private boolean staleAndTold;
   private int worstError;
@@ -150,6 +152,37 @@ class PingsTest {
     assertThat(spool.next() - sent).isLessThan(4 + delay / 100);
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, 0, 30000", "700, 0, 30000", "100, 300000, 410000"})
+  void anOverloadedMonitorsDelayIsNoErrorOfTheNode(int delay, long frozenMicros, int errorMax) {
+    busyness = Busyness.OVERLOADED;
+    pingDelayMillis = delay;
+    run(10_000);
+    clusterMicros += frozenMicros;
+    run(10_000);
+    pingDelayMillis = 0;
+    run(2_000);
+
+    assertThat(misdated).isZero();
+    assertThat(worstError).isLessThan(errorMax);
+    assertThat(spool.next() - sent).isLessThan(3);
+  }
+
+  @Test
+  void aSlowLinkIsStatedOnceTheMonitorsHaveTimeAndStaysSoInTheirNextOverload() {
+    busyness = Busyness.OVERLOADED;
+    pingDelayMillis = 200;
+    run(5_000);
+    busyness = Busyness.USUAL;
+    run(2_000);
+    assertThat(spool.next() - sent).isLessThan(6);
+
+    busyness = Busyness.OVERLOADED;
+    run(5_000);
+    assertThat(spool.next() - sent).isLessThan(6);
+    assertThat(misdated).isZero();
+  }
+
   @Test
   void aMonitorsWaitForItsPeersCostsNoAccuracy() {
     heldMillis = 40;
@@ -231,7 +264,7 @@ class PingsTest {
         long time = clusterMicros - staleMicros + error;
         var pong =
             new AgentMessage.Pong(
-                unanswered.remove().ping.nonce(), time, error, heldMillis * 1000L, false);
+                unanswered.remove().ping.nonce(), time, error, heldMillis * 1000L, busyness);
         answers.add(new Answer(Math.max(answersFrom, millis + delayMillis), pong));
       }
       while (!answers.isEmpty() && answers.element().arrivesAt() <= millis) {
