@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.peer.Overload;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
@@ -123,7 +124,7 @@ public final class Exchange {
     figures.put("messagesCheckedTotal", stages.slices.messages());
     figures.put("recordsCheckedTotal", stages.slices.records());
     figures.put("logBytes", stages.store.bytes());
-    figures.put("logSeconds", stages.store.retentionMicros() / 1_000_000);
+    figures.put(PieceStore.REACH_FIGURE, stages.store.retentionMicros() / 1_000_000);
     figures.put("archiveBytes", stages.old.bytes());
     figures.put("logAddedBytesTotal", stages.store.bytesAdded());
     figures.put("archiveSlicesTotal", stages.old.turnover().slicesStored());

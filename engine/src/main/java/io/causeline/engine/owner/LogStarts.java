@@ -31,6 +31,16 @@ final class LogStarts {
         : holders(slice, owners).filter(it -> startOf(it) <= slice).findFirst().orElse(owner);
   }
 
+  /** The same, where one monitor would be the best to ask if it still had the slice. */
+  String keeperOf(long slice, String best, Owners owners) {
+    return startOf(best) <= slice || isGone(slice, owners) ? best : keeperOf(slice, owners);
+  }
+
+  /** Whether a monitor has said that it has dropped the slice, and another holder has not. */
+  boolean isOnlyElsewhere(long slice, String monitor, Owners owners) {
+    return !keeperOf(slice, monitor, owners).equals(monitor);
+  }
+
   /** Whether every holder has said that it has dropped the slice. */
   boolean isGone(long slice, Owners owners) {
     return startOf(keeperOf(slice, owners)) > slice;

@@ -29,6 +29,11 @@ public interface PieceSource {
   /** How long a piece that comes now will be kept, at the present rate. */
   long retentionMicros();
 
+  /** The same for whichever of its holders keeps it longest. */
+  default long searchableMicros() {
+    return retentionMicros();
+  }
+
   /** The {@link Piece#bytes} of many pieces of the index, which a disk can read together. */
   default List<byte @Nullable []> bytesOf(List<Piece> pieces) {
     return pieces.stream().<byte @Nullable []>map(Piece::bytes).toList();

@@ -1,5 +1,6 @@
 package io.causeline.simulation;
 
+import io.causeline.report.Report;
 import static io.causeline.simulation.Timeline.MILLI;
 import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,8 +36,12 @@ class ShortLogTest {
 
       assertThat(world.ledger.gaps.values().stream().anyMatch(it -> it.cause() == Cause.SKIPPED))
           .isEqualTo(skips);
-      // A short log also shortens searches, which leaves a few triggers unchecked either way.
-      assertThat(world.oracle.unreported().size() > world.oracle.violations / 10).isEqualTo(skips);
+      if (skips) {
+        assertThat(world.oracle.unreported()).hasSizeGreaterThan((int) world.oracle.violations / 10);
+      } else {
+        assertThat(world.oracle.unreported()).isEmpty();
+        assertThat(world.ledger.reports.values()).allMatch(Report::complete);
+      }
       assertThat(world.ledger.view().overallCheckedThrough())
           .isGreaterThan(world.timeline.now() - 3 * SECOND);
     }

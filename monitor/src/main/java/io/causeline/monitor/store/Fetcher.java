@@ -1,5 +1,7 @@
 package io.causeline.monitor.store;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.stream.LongStream;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
@@ -89,6 +91,20 @@ public final class Fetcher implements PieceSource {
   @Override
   public long retentionMicros() {
     return store.retentionMicros();
+  }
+
+  /** Two of a slice's holders may be the monitors with the shortest logs, but not all three. */
+  @Override
+  public long searchableMicros() {
+    long own = store.retentionMicros();
+    LongStream others =
+        around.peers().live().stream()
+            .mapToLong(peer -> peer.details().figures().getOrDefault(PieceStore.REACH_FIGURE, 0L))
+            .map(SECONDS::toMicros);
+    return LongStream.concat(LongStream.of(own), others)
+        .sorted()
+        .limit(MonitorState.COPIES)
+        .reduce(own, Math::max);
   }
 
   @Override

@@ -24,6 +24,9 @@ public final class PieceStore {
   /** What a stored piece takes on the heap: its header, and its entries in two indexes. */
   public static final int PIECE_BYTES = 200;
 
+  /** The figure in which heartbeats have {@link #retentionMicros}, in seconds. */
+  public static final String REACH_FIGURE = "logSeconds";
+
   private static final int SEGMENTS_LOADED_FIRST = 4;
 
   /** A partition vouches for less than it has taken, by up to this much. */

@@ -138,7 +138,7 @@ public final class Linker {
               case ALL -> true;
               case NONE -> false;
               case AS_RULES_NEED ->
-                  plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
+                  plan.needsArchives(Math.min(searchMicros, source.searchableMicros()));
             };
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     announcements.ties.addSilent(sealed.silent());
@@ -194,7 +194,7 @@ public final class Linker {
     }
     SliceCells finished = cells.cells(cells.draftBytes() <= keptBytesMax);
     RecordIndex built = index.toIndex(table.size());
-    byte[] outline = outline(records, sealed, lacking, plan, source.retentionMicros());
+    byte[] outline = outline(records, sealed, lacking, plan, source.searchableMicros());
     long[][] edges = cells.edges();
     var falls =
         new ClockFalls(sealed, lacking, announcements.clockErrors, source.index(), edges, marks);
