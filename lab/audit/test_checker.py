@@ -190,13 +190,15 @@ class CheckerTest(unittest.TestCase):
         self.calls("sweep", END, END)[0]["changes"] = [[1, "r1"], [2, "g1"]]
         self.expect("one-feed")
 
-    def test_only_the_overdue_gap_may_come_out_of_turn(self) -> None:
+    def test_only_a_gap_may_come_out_of_turn(self) -> None:
         self.add("feed", 15.5, after=1, changes=[[1, "early"]], next=1, more=True)
         self.versions["early"] = {"gap": gap(cause="behind")}
         self.expect()
         self.versions["early"] = {"gap": gap(id="never-in-turn", cause="behind")}
         self.expect("gaps-stay")
-        self.versions["early"] = {"gap": gap(cause="skipped")}
+        self.versions["early"] = {"gap": gap(id="never-in-turn", cause="skipped")}
+        self.expect("gaps-stay")
+        self.versions["early"] = {"report": report()}
         self.expect("one-feed")
 
     def test_stale_feed(self) -> None:

@@ -100,11 +100,8 @@ def one_feed(history: History) -> Iterator[str]:
     for call in history.answered("feed", *SWEEPS):
         last = call.get("after", 0)
         for position, version in call["changes"]:
-            # The overdue gap may come out of turn, with the position that the reader gave.
-            if (
-                position == call.get("after", last)
-                and history.versions[version].get("gap", {}).get("cause") == "behind"
-            ):
+            # A gap may come out of turn, with the position that the reader gave.
+            if position == call.get("after", last) and "gap" in history.versions[version]:
                 continue
             if position <= last:
                 yield f"{where(call)} gave position {position} after {last}"

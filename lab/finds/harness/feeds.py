@@ -33,6 +33,8 @@ def feed(rig: Rig, index: int, after: int = 0) -> dict[int, tuple[str, Json]]:
     while True:
         page = fetch(rig, index, f"changes?after={after}&limit=500")
         for change in page["changes"]:
+            if "gap" in change and change["position"] == after:
+                continue  # It has come out of turn, and comes again.
             kind = "report" if "report" in change else "gap"
             items[change["position"]] = kind, change[kind]
         after = page["next"]

@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.SkippedPositions;
@@ -29,6 +31,8 @@ public final class Feed {
   private Set<StoredFindings.Written.Kind> kinds = StoredFindings.Written.REPORTS_AND_GAPS;
   private final Runnable meanwhile;
   private long position;
+  private @Nullable GapsAhead ahead;
+  private final Set<Long> givenAhead = new HashSet<>();
 
   /**
    * Starts again from 0 if the reader's place is of another cluster, or of a history that was lost.
@@ -78,6 +82,12 @@ public final class Feed {
     return this;
   }
 
+  /** Lets gaps pass the other items in {@link #written} and {@link #json}. */
+  public Feed passedBy(GapsAhead gaps) {
+    ahead = gaps;
+    return this;
+  }
+
   public static String lineageOf(View view) {
     return ClusterIds.shownLineage(view);
   }
@@ -106,7 +116,7 @@ public final class Feed {
 
   public Page changes(int limit) {
     return page(
-        written(limit).stream()
+        inTurn(limit).stream()
             .map(it -> new StoredFindings.Change<>(it.sequence(), it.value().parsed()))
             .toList());
   }
@@ -119,7 +129,24 @@ public final class Feed {
     return page(read(proven::briefGapsAfter, limit));
   }
 
+  /** Gaps that come out of turn are first, with the position that the reader had. */
   public List<StoredFindings.Change<StoredFindings.Written>> written(int limit) {
+    if (ahead == null || kinds.size() == 1 || !kinds.contains(StoredFindings.Written.Kind.GAP)) {
+      return inTurn(limit);
+    }
+    long had = position;
+    // They are read first, so that no older version can follow one.
+    var passing = ahead.beyond(had, givenAhead, proven);
+    var page = inTurn(limit);
+    List<StoredFindings.Change<StoredFindings.Written>> all = new ArrayList<>();
+    passing.stream()
+        .filter(gap -> gap.sequence() > position)
+        .forEach(gap -> all.add(new StoredFindings.Change<>(had, gap.value())));
+    all.addAll(page);
+    return all;
+  }
+
+  private List<StoredFindings.Change<StoredFindings.Written>> inTurn(int limit) {
     return read((after, most) -> proven.jsonAfter(after, most, kinds), limit);
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +58,47 @@ class FeedTest {
       assertThat(Json.MAPPER.convertValue(last, Report.class)).isEqualTo(suspects.get(19));
       ApiClient client = clientOf(server.port());
       assertThat(client.withChains(client.gap("large")).equals(gap)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"changes?limit=10", "changes?limit=10&waitMs=1"})
+  void aFreshGapPassesTheReportsThatAReaderHasYetToRead(String path) throws Exception {
+    Gap gap = Samples.gap("fresh", true, List.of("paid"));
+    Report suspect = Samples.withLongChain(999);
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(Samples.reports(0, 300, "paid"));
+      long after = get(server, path).get("next").asLong();
+      monitor.store(List.of(), gap.withSuspects(List.of(suspect)));
+
+      JsonNode page = get(server, path + "&after=" + after);
+      assertThat(page.get("changes")).hasSize(11);
+      assertThat(Json.MAPPER.convertValue(page.get("changes").get(0), Change.class))
+          .isEqualTo(Change.of(after, gap.withSuspects(List.of(suspect.withoutChain()))));
+      assertThat(page.get("next").asLong()).isEqualTo(after + 10);
+      assertThat(get(server, path + "&kinds=report&after=" + after).get("changes")).hasSize(10);
+    }
+  }
+
+  @Test
+  void aStreamGivesItOnceOutOfTurnAndOnceInItsTurn() throws Exception {
+    Gap gap = Samples.gap("fresh", true, List.of("paid"));
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(Samples.reports(0, 600, "paid"));
+      monitor.store(List.of(), gap);
+      BlockingQueue<Change> seen = new LinkedBlockingQueue<>();
+      ApiClient client = clientOf(server.port());
+      Thread follower = new Thread(() -> client.follow(0, seen::add, outage -> {}, () -> {}));
+      follower.start();
+
+      assertThat(seen.take()).isEqualTo(Change.of(0, gap));
+      for (int report = 0; report < 600; report++) {
+        assertThat(seen.take().report()).isNotNull();
+      }
+      assertThat(seen.take().gap()).isEqualTo(gap);
+      follower.interrupt();
     }
   }
 

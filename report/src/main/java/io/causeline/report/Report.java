@@ -269,6 +269,10 @@ public record Report(
     return ids;
   }
 
+  public Report withoutChain() {
+    return withChain(complete, matches, List.of(), List.of());
+  }
+
   public Report withChain(
       boolean whole, List<String> newMatches, List<Event> newEvents, List<Link> newLinks) {
     return with(acknowledgedAt, whole, newMatches, newEvents, newLinks, hangsOn);

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.GapsAhead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.api.Backend;
@@ -40,15 +41,20 @@ final class Following {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
+  /** A gap waits for these to be written. */
+  private static final int EVENTS_AT_ONCE = 100;
+
   private final Backend backend;
   private final Turns turns;
+  private final GapsAhead ahead;
   private final Context http;
   private final long after;
   private final String lineage;
   private final Set<Gap> sentOutOfTurn = new HashSet<>();
   private @Nullable Feed feed;
 
-  Following(Backend backend, Turns turns, Context http, long after) {
+  Following(Backend backend, Turns turns, GapsAhead ahead, Context http, long after) {
+    this.ahead = ahead;
     this.backend = backend;
     this.turns = turns;
     this.http = http;
@@ -154,7 +160,7 @@ final class Following {
   private Feed open(StoredFindings archive, Runnable meanwhile) {
     feed =
         new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"), meanwhile)
-            .giving(Query.kinds(http));
+            .giving(Query.kinds(http)).passedBy(ahead);
     return feed;
   }
 
@@ -193,7 +199,7 @@ final class Following {
 
   private InputStream events(Feed open) throws Exception {
     return turns
-        .answer(() -> EventStream.text(open.written(Requests.PAGE_MOST)).getBytes(UTF_8))
+        .answer(() -> EventStream.text(open.written(EVENTS_AT_ONCE)).getBytes(UTF_8))
         .orElseGet(() -> input(EventStream.SIGN_OF_LIFE));
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.api.GapsAhead;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -55,6 +56,7 @@ final class ReadRoutes {
 
   private final Backend backend;
   private final PageFailover pages;
+  private final GapsAhead gapsAhead;
   final Turns turns = new Turns(8, Duration.ofSeconds(2));
 
   /** A follower is never refused for want of a turn. While it waits, it is sent a sign of life. */
@@ -66,6 +68,7 @@ final class ReadRoutes {
   ReadRoutes(Backend backend, PageFailover pages) {
     this.pages = pages;
     this.backend = backend;
+    gapsAhead = new GapsAhead(backend.ledger());
   }
 
   void addTo(RoutesConfig routes) {
@@ -224,7 +227,7 @@ final class ReadRoutes {
     if (brief && key != null) {
       throw Refusal.badInput("brief gaps have no keys, so give either brief or key");
     }
-    Page page = listing(key, new Following(backend, turns, http, after(http)).gaps(limit, brief));
+    Page page = listing(key, new Following(backend, turns, gapsAhead, http, after(http)).gaps(limit, brief));
     answer(http, brief || Query.flag(http, "keys", true) ? page : withoutKeys(page));
   }
 
@@ -307,7 +310,7 @@ final class ReadRoutes {
     }
     admitFollower();
     try {
-      new Following(backend, followersTurns, http, after).answerWithPage(wait, limit);
+      new Following(backend, followersTurns, gapsAhead, http, after).answerWithPage(wait, limit);
     } finally {
       followers.release();
     }
@@ -333,7 +336,7 @@ final class ReadRoutes {
         Query.number("Last-Event-ID", http.header("Last-Event-ID"), after(http), 0, Long.MAX_VALUE);
     admitFollower();
     try {
-      new Following(backend, followersTurns, http, after).answerWithStream();
+      new Following(backend, followersTurns, gapsAhead, http, after).answerWithStream();
     } finally {
       followers.release();
     }
@@ -341,7 +344,7 @@ final class ReadRoutes {
 
   private Feed feed(Context http, long after) {
     return new Feed(backend.ledger(), archive(), after, Query.text(http, "lineage"))
-        .giving(Query.kinds(http));
+        .giving(Query.kinds(http)).passedBy(gapsAhead);
   }
 
   private static byte[] bytes(String text) {

@@ -83,8 +83,7 @@ public final class SuspectReader {
 
   private static Report bare(byte[] json) {
     try {
-      Report suspect = SKIPS_CHAINS.readValue(json, Report.class);
-      return suspect.withChain(suspect.complete(), suspect.matches(), List.of(), List.of());
+      return SKIPS_CHAINS.readValue(json, Report.class).withoutChain();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
