@@ -1,14 +1,14 @@
 package io.causeline.api;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.SkippedPositions;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;

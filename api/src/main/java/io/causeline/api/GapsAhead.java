@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the fresh gaps that a reader who is far behind has not come to, so that it can be given them
- * out of turn. Any thread may call it. See journal/decisions/gaps-pass-the-queue.md.
+ * Finds the fresh gaps that a reader who is far behind has not come to, so that it can be given
+ * them out of turn. Any thread may call it. See journal/decisions/gaps-pass-the-queue.md.
  */
 public final class GapsAhead {
   /** A reader with fewer items before it comes to them within a page or two. */
@@ -81,8 +81,11 @@ public final class GapsAhead {
     for (Change<BriefGap> change : newestFirst(from, archive)) {
       Gap brief = change.value().gap();
       boolean lists = brief.keys() != null || change.value().suspects() > 0;
-      if ((!lists || room > 0) && gaps.size() < Requests.PAGE_MOST && given.add(change.sequence())) {
-        Gap gap = lists ? archive.gap(brief.id()).map(GapsAhead::withoutChains).orElse(null) : brief;
+      if ((!lists || room > 0)
+          && gaps.size() < Requests.PAGE_MOST
+          && given.add(change.sequence())) {
+        Gap gap =
+            lists ? archive.gap(brief.id()).map(GapsAhead::withoutChains).orElse(null) : brief;
         if (gap != null) {
           String json = Codec.text(gap);
           gaps.add(new Change<>(change.sequence(), new Written(Written.Kind.GAP, json)));

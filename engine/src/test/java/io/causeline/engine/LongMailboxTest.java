@@ -1,8 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.wire.Keys;
-import java.util.stream.LongStream;
-import java.util.List;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -15,9 +12,12 @@ import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,7 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.store.PieceStore;
-import io.causeline.monitor.peer.Overload;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
@@ -21,12 +19,14 @@ import io.causeline.monitor.peer.Listening;
 import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Overload;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.peer.UnreachableMembers;
 import io.causeline.monitor.placement.OwnShare;
+import io.causeline.monitor.store.PieceStore;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteWriter;
@@ -329,7 +329,8 @@ public final class Exchange {
       silence.couldNotListen(monotonic);
     }
     if (Overload.holds(live.values())) {
-      silence.excuse(isStarved() ? view.roster().stream().map(NodeState::id) : connectedNodes(), monotonic);
+      silence.excuse(
+          isStarved() ? view.roster().stream().map(NodeState::id) : connectedNodes(), monotonic);
     }
     if (!peers.justPaused()) {
       var signs = new Staffing.Signs(Surroundings.isIdle(view), isStarved(), peers::hasStopped);

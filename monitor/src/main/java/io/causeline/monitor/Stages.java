@@ -1,7 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.peer.Overload;
-import io.causeline.wire.protocol.AgentMessage.Busyness;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Phase;
@@ -25,6 +23,7 @@ import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Overload;
 import io.causeline.monitor.peer.PeerLinks;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
@@ -39,6 +38,7 @@ import io.causeline.monitor.store.Refill;
 import io.causeline.monitor.story.Stories;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -206,7 +206,7 @@ public final class Stages {
     around.peers().live().forEach(peer -> live.add(peer.standing()));
     calm = Calm.holds(around.ledger().view(), live, around.clock().now());
     intake.monitorsAre(
- calm ? Busyness.CALM : Overload.holds(live) ? Busyness.OVERLOADED : Busyness.USUAL);
+        calm ? Busyness.CALM : Overload.holds(live) ? Busyness.OVERLOADED : Busyness.USUAL);
   }
 
   /** Whether a recovery has begun another history than theirs. Any thread may ask. */

@@ -1,17 +1,16 @@
 package io.causeline.api.server;
 
-import io.causeline.api.GapsAhead;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.api.Backend;
 import io.causeline.api.Change;
 import io.causeline.api.EventStream;
 import io.causeline.api.Feed;
+import io.causeline.api.GapsAhead;
 import io.causeline.api.Guard;
 import io.causeline.api.Page;
 import io.causeline.api.Query;
 import io.causeline.api.Refusal;
-import io.causeline.api.Requests;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredFindings.Written;
@@ -160,7 +159,8 @@ final class Following {
   private Feed open(StoredFindings archive, Runnable meanwhile) {
     feed =
         new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"), meanwhile)
-            .giving(Query.kinds(http)).passedBy(ahead);
+            .giving(Query.kinds(http))
+            .passedBy(ahead);
     return feed;
   }
 

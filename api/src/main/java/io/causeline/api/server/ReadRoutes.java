@@ -1,6 +1,5 @@
 package io.causeline.api.server;
 
-import io.causeline.api.GapsAhead;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -11,6 +10,7 @@ import io.causeline.api.Change;
 import io.causeline.api.CheckedTimes;
 import io.causeline.api.Connection;
 import io.causeline.api.Feed;
+import io.causeline.api.GapsAhead;
 import io.causeline.api.Page;
 import io.causeline.api.PageJson;
 import io.causeline.api.Query;
@@ -227,7 +227,9 @@ final class ReadRoutes {
     if (brief && key != null) {
       throw Refusal.badInput("brief gaps have no keys, so give either brief or key");
     }
-    Page page = listing(key, new Following(backend, turns, gapsAhead, http, after(http)).gaps(limit, brief));
+    Page page =
+        listing(
+            key, new Following(backend, turns, gapsAhead, http, after(http)).gaps(limit, brief));
     answer(http, brief || Query.flag(http, "keys", true) ? page : withoutKeys(page));
   }
 
@@ -344,7 +346,8 @@ final class ReadRoutes {
 
   private Feed feed(Context http, long after) {
     return new Feed(backend.ledger(), archive(), after, Query.text(http, "lineage"))
-        .giving(Query.kinds(http)).passedBy(gapsAhead);
+        .giving(Query.kinds(http))
+        .passedBy(gapsAhead);
   }
 
   private static byte[] bytes(String text) {

@@ -172,7 +172,8 @@ final class StepWindow {
       return sleep(address, from, Math.max(soon, frontier + length));
     }
     long forgottenAt = from + RecentSteps.REACH_MICROS;
-    return forgottenAt > soon && tookAtMost(trial.check.clause.withinSteps(), trial, frontier, false)
+    return forgottenAt > soon
+            && tookAtMost(trial.check.clause.withinSteps(), trial, frontier, false)
         ? sleep(address, 0, forgottenAt)
         : soon;
   }

@@ -55,7 +55,13 @@ public final class Steps {
    * @param listedFrom no step before this time is after it
    */
   public static Found firstAfter(
-      Graph graph, Stepper actor, @Nullable Vertex trigger, long from, long listedFrom, long until, int wanted) {
+      Graph graph,
+      Stepper actor,
+      @Nullable Vertex trigger,
+      long from,
+      long listedFrom,
+      long until,
+      int wanted) {
     for (int limit = Math.max(FIRST_LIMIT, 2 * wanted); ; limit *= 8) {
       Reply reply = list(graph, actor, listedFrom, until, limit);
       List<Vertex> steps = inOrder(reply, actor);

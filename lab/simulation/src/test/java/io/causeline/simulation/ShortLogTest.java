@@ -1,11 +1,11 @@
 package io.causeline.simulation;
 
-import io.causeline.report.Report;
 import static io.causeline.simulation.Timeline.MILLI;
 import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.report.Cause;
+import io.causeline.report.Report;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,7 +37,8 @@ class ShortLogTest {
       assertThat(world.ledger.gaps.values().stream().anyMatch(it -> it.cause() == Cause.SKIPPED))
           .isEqualTo(skips);
       if (skips) {
-        assertThat(world.oracle.unreported()).hasSizeGreaterThan((int) world.oracle.violations / 10);
+        assertThat(world.oracle.unreported())
+            .hasSizeGreaterThan((int) world.oracle.violations / 10);
       } else {
         assertThat(world.oracle.unreported()).isEmpty();
         assertThat(world.ledger.reports.values()).allMatch(Report::complete);

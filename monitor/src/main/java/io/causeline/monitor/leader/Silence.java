@@ -1,6 +1,5 @@
 package io.causeline.monitor.leader;
 
-import java.util.stream.Stream;
 import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.causeline.monitor.leader;
 
-import io.causeline.monitor.peer.Overload;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.Overload;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,7 +43,6 @@ public final class Staffing {
 
   /** After an outage the monitors do not all find the ledger at the same moment. */
   private static final long REGROUPING_MICROS = 2 * Timing.RETRY;
-
 
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
@@ -130,12 +129,14 @@ public final class Staffing {
     boolean patient =
         best.size() < MonitorState.COPIES || load >= Load.BUSY_PERCENT || overloaded || regrouping;
     // In a long backlog nothing is in time anyway, and a takeover would replay much of it.
-    long spare = Math.min(Overload.leastBacklog(live.values()) - Timing.OVERLOADED, SPARE_MICROS_MAX);
+    long spare =
+        Math.min(Overload.leastBacklog(live.values()) - Timing.OVERLOADED, SPARE_MICROS_MAX);
     unfitSince.forEach(
         (name, since) -> {
           // One that is not heard may only be starved too, or be collecting the garbage of a burst.
           MonitorState standing = live.get(name);
-          boolean mayBeSlow = signs.isStarved || (overloaded && now - since < Math.max(PAUSE_MICROS, spare));
+          boolean mayBeSlow =
+              signs.isStarved || (overloaded && now - since < Math.max(PAUSE_MICROS, spare));
           boolean alive = standing != null || (mayBeSlow && !signs.hasStopped.test(name));
           // One that has restarted is cold, and would hold up those that are under way.
           boolean cold =

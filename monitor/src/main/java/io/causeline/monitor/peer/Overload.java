@@ -16,7 +16,8 @@ public final class Overload {
   public static boolean holds(Collection<MonitorState> live) {
     List<MonitorState> judges = judges(live);
     // A backlog also grows while all wait for a node, but then none is busy.
-    return !judges.isEmpty() && judges.stream().allMatch(it -> it.judging().backlog() > Timing.RETRY)
+    return !judges.isEmpty()
+        && judges.stream().allMatch(it -> it.judging().backlog() > Timing.RETRY)
         && live.stream().anyMatch(it -> it.load().percent() >= Load.BUSY_PERCENT);
   }
 

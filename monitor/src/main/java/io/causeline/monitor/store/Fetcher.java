@@ -1,7 +1,7 @@
 package io.causeline.monitor.store;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.stream.LongStream;
+
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

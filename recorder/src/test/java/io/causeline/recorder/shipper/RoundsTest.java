@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper;
 
-import io.causeline.wire.protocol.AgentMessage.Busyness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.RecorderConfig;
@@ -10,6 +9,7 @@ import io.causeline.recorder.shipper.spool.Spool;
 import io.causeline.wire.Slices;
 import io.causeline.wire.batch.BatchWriter;
 import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +84,11 @@ class RoundsTest {
     now += millis * MILLI;
     AgentMessage.Ping ping = pings.due(clock, now);
     if (ping != null) {
-      pings.answered(new AgentMessage.Pong(ping.nonce(), now / 1000, 0, 0, longRounds ? Busyness.CALM : Busyness.USUAL), clock, now);
+      pings.answered(
+          new AgentMessage.Pong(
+              ping.nonce(), now / 1000, 0, 0, longRounds ? Busyness.CALM : Busyness.USUAL),
+          clock,
+          now);
     }
     return pings.confirmed();
   }

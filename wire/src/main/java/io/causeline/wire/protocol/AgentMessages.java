@@ -200,7 +200,11 @@ public final class AgentMessages {
       case PING -> new AgentMessage.Ping(in.readLong());
       case PONG ->
           new AgentMessage.Pong(
-              in.readLong(), in.readLong(), in.readLong(), in.readLong(), readOneOf(AgentMessage.Busyness.values(), "busyness", in));
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              readOneOf(AgentMessage.Busyness.values(), "busyness", in));
       case HELLO -> readHello(in);
       case WELCOME ->
           new AgentMessage.Welcome(
@@ -212,7 +216,9 @@ public final class AgentMessages {
               readTexts(in));
       case MEMBERS -> new AgentMessage.Members(readTexts(in));
       case FORKS -> new AgentMessage.Forks(rest(in));
-      case REFUSED -> new AgentMessage.Refused(readOneOf(AgentMessage.Reason.values(), "reason", in), in.readUTF());
+      case REFUSED ->
+          new AgentMessage.Refused(
+              readOneOf(AgentMessage.Reason.values(), "reason", in), in.readUTF());
       case PLAN -> {
         boolean off = in.readBoolean();
         long keyPrint = in.readLong();

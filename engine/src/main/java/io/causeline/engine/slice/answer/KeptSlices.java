@@ -1,10 +1,10 @@
 package io.causeline.engine.slice.answer;
 
-import io.causeline.engine.slice.link.ClockFalls;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.slice.link.ClockFalls;
 import io.causeline.engine.slice.link.RecordFinder;
 import io.causeline.engine.slice.link.Records;
 import io.causeline.engine.slice.link.UnreceivedEvents;

@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper.link;
 
-import io.causeline.wire.protocol.AgentMessage.Busyness;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -11,6 +10,7 @@ import io.causeline.recorder.shipper.spool.Batches;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the ping itself was slow, its answer could hide a jump. The batch then waits for a better
  * one, since any later answer vouches for it as well. If none comes, batches state what the answers
- * allow, short of what would lose their records. Overloaded monitors are slow by their own fault, so
- * the wait lasts as long as that does. See journal/decisions/times-bounded-from-both-sides.md.
+ * allow, short of what would lose their records. Overloaded monitors are slow by their own fault,
+ * so the wait lasts as long as that does. See journal/decisions/times-bounded-from-both-sides.md.
  */
 public final class Pings {
   /** A ping waits this much longer than a round for batches that it could confirm. */

@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipper.link;
 
-import io.causeline.wire.protocol.AgentMessage.Busyness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.RecorderConfig;
@@ -12,6 +11,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice.Standstill;
 import io.causeline.wire.batch.BatchWriter;
 import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessage.Busyness;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
