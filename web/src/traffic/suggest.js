@@ -47,7 +47,6 @@ function drawKeys({ keys }) {
 function drawRules({ declarations, proposals, notes }) {
   return [
     ...notes.map((text) => note(text)),
-    proposals.every((it) => it.kind !== "race") && note("No race was found."),
     ...proposals.map((it) => {
       const [name, tone] = BADGES[it.kind];
       const click = () => keepDraft(`${declarations}\n${it.text}`);

@@ -326,6 +326,14 @@ public final class Engine {
     peers.take(whole);
   }
 
+  /** For a trial: takes all that a cluster knows of its nodes and of what they may have missed. */
+  public void follow(Situation cluster, List<Outage> unheard, long until) {
+    outages = unheard;
+    forgotten = cluster.forgottenNodes();
+    unknownNames = cluster.unknownNames();
+    roster(cluster.roster(), until);
+  }
+
   public void forgotten(ForgottenNodes latest) {
     forgotten = latest;
   }

@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import io.causeline.recorder.Read;
 import static io.causeline.engine.Services.PROOF;
 import static io.causeline.engine.Services.enters;
 import static io.causeline.engine.Services.leaves;
@@ -99,6 +100,27 @@ enum Hideout {
     @Override
     void enter(Entity actor, int turn) {
       actor.records(enters(Transport.HTTP_REQUEST, 0));
+    }
+  },
+
+  /** It passes on the stamp of a caller that has an agent. */
+  GATEWAY(Blindspot.DECLARED_CROSSING) {
+    @Override
+    String declaration() {
+      return "unmonitored calls";
+    }
+
+    @Override
+    void leave(Entity actor, int turn) {
+      DECLARED_CALLS.leave(actor, turn);
+    }
+
+    @Override
+    void enter(Entity actor, int turn) {
+      Scene.Sent call = actor.sends("call");
+      Read request = Read.ofCall(Transport.HTTP_REQUEST, null, 0);
+      actor.records(
+          (recorder, in) -> recorder.crossings().read(in, request, true, call.id(), call.bits()));
     }
   },
 

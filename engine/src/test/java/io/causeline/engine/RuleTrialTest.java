@@ -1,5 +1,12 @@
 package io.causeline.engine;
 
+import io.causeline.report.ForgottenNodes;
+import io.causeline.report.Outage;
+import io.causeline.engine.trial.Recorded;
+import io.causeline.rules.RuleSet;
+import io.causeline.engine.trial.RuleTrial;
+import io.causeline.report.UnheardJvms;
+import io.causeline.engine.past.Window;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -271,6 +278,101 @@ class RuleTrialTest {
     release(2);
 
     assertThat(studies.tryRule(BY_RECEIVES, "1h").counts())
+        .isEqualTo(new RuleCounts(1, 0, 0, 1, List.of(), List.of()));
+  }
+
+  @Test
+  void aLiveTrialTrustsNoCatalogSinceANewSenderMayCome() throws RuleException {
+    begin(BY_SENDS);
+    studies.sight("Payment", EventKind.SEND, "app.Ack");
+    releaseOnePaidAndOneNot();
+    String byAnybody = BY_SENDS.replace("Payment sends", "any sends");
+    Recorded recorded = studies.recorded();
+    var live = new RuleTrial(recorded.compile("f", byAnybody), recorded, studies, studies.room());
+    long now = studies.situation().now();
+
+    assertOneHeldAndOneViolated(studies.tryRule(byAnybody, "1h"));
+    assertThat(live.run(new Window(now, now + 60_000_000)).rules().get(0).cannotBeJudged())
+        .contains("was not recorded");
+  }
+
+  @Test
+  void aSenderThatTheCatalogGainsDuringATrialCounts() throws RuleException {
+    begin(BY_SENDS);
+    studies.sight("Payment", EventKind.SEND, "app.Ack");
+    releaseOnePaidAndOneNot();
+    Recorded recorded = studies.recorded();
+    RuleSet file = recorded.compile("f", BY_SENDS.replace("Payment sends", "any sends"));
+    studies.sight("Clerk", EventKind.SEND, "app.Ack");
+
+    Tried tried = new RuleTrial(file, recorded, studies, studies.room()).run(studies.last("1h"));
+
+    assertThat(tried.rules().get(0).cannotBeJudged()).contains("was not recorded");
+  }
+
+  @Test
+  void aKindWhoseClassNoJvmHasHadIsNotJudged() throws RuleException {
+    String rules = "actor Bank = class app.Bnak " + BY_SENDS.replace("Payment", "Bank");
+    begin(rules);
+    releaseOnePaidAndOneNot();
+
+    assertThat(studies.tryRule(rules, "1h").cannotBeJudged()).contains("class app.Bnak");
+  }
+
+  @Test
+  void aSwitchOfAnotherRuleHidesNoPast() throws RuleException {
+    begin("rule noisy { never Yard fails }");
+    studies.apply("show shipment rule noisy { never Yard fails }");
+    scene.pass(ofSeconds(2));
+    releaseOnePaidAndOneNot();
+    // As a switch does, this raises the version with no new text.
+    scene.apply("show shipment");
+    scene.pass(ofSeconds(2));
+
+    assertThat(studies.tryRule(BY_RECEIVES, "1h").counts().triggers()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"outage", "refused", "peer"})
+  void aJvmThatRanUnheardMayHaveRacedWithTriggersBesideItsTime(String how) throws RuleException {
+    String race =
+        """
+        rule r {
+          when Dock sends Release(shipment: s)
+          must not be concurrent with Payment sends Ack(shipment: s) within 12s
+        }
+        """;
+    begin(race);
+    scene.pass(ofSeconds(20));
+    release(1);
+    long from = studies.situation().now();
+    List<Outage> unheard = List.of(new Outage(from, from + 1_000_000));
+    scene.pass(ofSeconds(20));
+    release(2);
+    scene.pass(ofSeconds(20));
+    scene.engine.outages(how.equals("peer") ? List.of() : unheard);
+    studies.unheardJvms =
+        new UnheardJvms(
+            how.equals("refused") ? unheard : List.of(), how.equals("peer") ? unheard : List.of());
+
+    Tried.OfRule tried = studies.tryRule(race, "1h");
+
+    assertThat(tried.counts()).isEqualTo(new RuleCounts(2, 1, 0, 1, List.of(), List.of()));
+    assertThat(tried.gaps()).anyMatch(Tried.Unseen::hidesTriggers);
+  }
+
+  @Test
+  void theTimeOfANodeThatRetentionHasDeletedIsNotJudged() throws RuleException {
+    begin(BY_SENDS);
+    studies.sight("Payment", EventKind.SEND, "app.Ack");
+    release(1);
+    scene.engine.forgotten(new ForgottenNodes(0, studies.situation().now()));
+    scene.pass(ofSeconds(1));
+    release(2);
+    scene.pass(ofSeconds(20));
+
+    Tried.OfRule tried = studies.tryRule(BY_SENDS, "1h");
+    assertThat(tried.counts())
         .isEqualTo(new RuleCounts(1, 0, 0, 1, List.of(), List.of()));
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import io.causeline.report.Judged;
+import io.causeline.report.coverage.LeftTriggers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Checkpoint;
@@ -83,6 +85,7 @@ final class Scene {
   private final CountBook counts = new CountBook();
   private final long[] checkedThrough = new long[Keys.PARTITIONS];
   private final Map<Integer, List<byte[]>> checkpoints = new HashMap<>();
+  private final Map<Integer, Judged> coverage = new HashMap<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
   private CapturePlan plan = CapturePlan.EMPTY;
   private long now = START;
@@ -218,6 +221,7 @@ final class Scene {
         .forEach(report -> reports.merge(report.id(), report, Report::grownWhileStored));
     findings.gaps().forEach(gaps::add);
     gaps.review(findings.coverageBeyond(partition -> checkedThrough[partition]), engine);
+    coverage.putAll(findings.coverage());
     counts.add(findings);
     cleared.addAll(findings.cleared());
     openSince = openSince.after(findings, partition -> checkedThrough[partition]);
@@ -353,6 +357,10 @@ final class Scene {
         .flatMap(gap -> gap.suspects().stream())
         .filter(suspect -> !cleared.contains(suspect.id()) && !reports.containsKey(suspect.id()))
         .toList();
+  }
+
+  LeftTriggers leftTriggers() {
+    return LeftTriggers.of(coverage.values(), Keys.PARTITIONS);
   }
 
   RuleCounts counts(String rule) {

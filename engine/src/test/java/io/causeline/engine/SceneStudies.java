@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import io.causeline.engine.trial.Testimony;
+import io.causeline.report.UnheardJvms;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.StateMemory;
@@ -25,9 +27,10 @@ import java.util.List;
 import java.util.Set;
 
 /** Studies of what a {@link Scene}'s monitors have kept. */
-final class SceneStudies implements Keepers {
+final class SceneStudies implements Keepers, Testimony {
   final Scene scene;
   final List<Sighting> catalog = new ArrayList<>();
+  UnheardJvms unheardJvms = UnheardJvms.NONE;
   long heapBytes = 64 << 20;
   StateMemory spill = longs -> null;
   private final List<Installed.Text> texts = new ArrayList<>();
@@ -39,14 +42,15 @@ final class SceneStudies implements Keepers {
   /** The scene has just begun, with these rules. */
   SceneStudies(Scene scene, String rules) {
     this.scene = scene;
-    texts.add(new Installed.Text("default", Times.micros(scene.now()) - 1, rules));
+    texts.add(new Installed.Text("default", Times.micros(scene.now()) - 1, rules, 1));
   }
 
   void apply(String rules) throws RuleException {
     scene.apply(rules);
     scene.east.takePlan();
     scene.west.takePlan();
-    texts.add(new Installed.Text("default", Times.micros(scene.now()), rules));
+    int version = situation().rules().version();
+    texts.add(new Installed.Text("default", Times.micros(scene.now()), rules, version));
   }
 
   /** Lists an event in the catalog, as its agent would have. */
@@ -56,7 +60,22 @@ final class SceneStudies implements Keepers {
 
   Recorded recorded() {
     Situation now = situation();
-    return new Recorded(new Installed(now.rules(), now.now(), texts, 0, catalog, Set.of()));
+    return new Recorded(new Installed(now.rules(), now.now(), texts, 0, this));
+  }
+
+  @Override
+  public List<Sighting> catalog() {
+    return List.copyOf(catalog);
+  }
+
+  @Override
+  public Set<String> foundNames() {
+    return Set.of();
+  }
+
+  @Override
+  public UnheardJvms unheardJvms() {
+    return unheardJvms;
   }
 
   TrialRoom room() {

@@ -133,6 +133,62 @@ class TrafficStudiesTest {
   }
 
   @Test
+  void aThreadThatHasReadAnAnswerStillSendsFromOutside() {
+    Scene.Strand main = scene.east.thread("main");
+    Entity bank = scene.east.start("Bank", 0);
+    main.joins(bank.receives(main.sends(new Capture(1))).sends(new Ack(1)));
+    scene.east.start("Dock", 0).receives(main.sends(new Release(1)));
+    scene.pass(ofSeconds(20));
+
+    assertThat(map(null).edges())
+        .extracting(Mapped.Edge::from, Mapped.Edge::message)
+        .contains(tuple("(outside)", "Release"), tuple("Bank", "Ack"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMapFromAMessageGoesOnWhereItsFlowJoinsAnOlderOne(boolean ownComesLast) {
+    Sent prices = scene.east.start("Bank", 0).wakes().sends(new Tick());
+    Entity shipment = scene.east.start("Shipment", 1).receives(scene.fromOutside(new Book(1)));
+    Sent own = shipment.sends(new Tick());
+    Scene.Strand both = scene.east.task(ownComesLast ? prices : own);
+    Sent release = both.joins(ownComesLast ? own : prices).sends(new Release(1));
+    scene.east.start("Dock", 0).receives(release);
+    scene.pass(ofSeconds(20));
+
+    assertThat(map("Book").edges()).extracting(Mapped.Edge::message).contains("Release");
+  }
+
+  @Test
+  void theLongestTimeIsOfAllTheFlowsThatWereRead() {
+    scene.pass(ofSeconds(1));
+    Entity bank = scene.west.start("Bank", 0);
+    for (int id = 1; id <= FLOWS; id++) {
+      Entity shipment = scene.east.start("Shipment", id);
+      Sent capture = shipment.receives(scene.fromOutside(new Book(id))).sends(new Capture(id));
+      Sent ack = bank.receives(capture).sends(new Ack(id));
+      scene.pass(ofMillis(id == FLOWS - 5 ? 3_000 : 1));
+      shipment.receives(ack);
+      scene.pass(ofMillis(100));
+    }
+    scene.pass(ofSeconds(40));
+
+    assertThat(suggest("shipment").proposals())
+        .filteredOn(it -> it.rule().equals("book-gets-ack"))
+        .singleElement()
+        .satisfies(it -> assertThat(it.text()).contains("within 30s"));
+  }
+
+  @Test
+  void noRaceIsDeniedWhereNothingWasMined() {
+    scene.pass(ofSeconds(20));
+
+    assertThat(suggest("shipment").notes()).noneMatch(it -> it.contains("No race"));
+    play(id -> Payment.AWAITED);
+    assertThat(suggest("shipment").notes()).contains("No race was found.");
+  }
+
+  @Test
   void anAnswerThatNobodyWaitsForIsTheFirstRace() throws RuleException {
     play(id -> Payment.NOT_AWAITED);
 

@@ -144,6 +144,9 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   CompletableFuture<Void> standInFor(List<Integer> ids, long from);
 
+  /** Says that an agent of another protocol has just been turned away, and its JVM runs on. */
+  CompletableFuture<Void> noteRefusedAgent(String reason);
+
   /** Adds a change to {@link StoredFindings#refusedBy}, with an id; with null, takes it out. */
   CompletableFuture<Void> setRefused(String consumer, long change, @Nullable String id);
 

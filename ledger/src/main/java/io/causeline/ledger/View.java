@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.UnheardJvms;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
@@ -80,12 +81,17 @@ public record View(
   /** The times in which a JVM may have run that the roster does not list. */
   public List<Outage> unheardTimes() {
     Long until = cursors.get(UNLISTED_UNTIL);
+    List<Outage> refused = storage.unheardJvms().refused();
+    List<Outage> known =
+        refused.isEmpty()
+            ? storage.outages()
+            : Stream.concat(storage.outages().stream(), refused.stream()).toList();
     if (until == null) {
-      return storage.outages();
+      return known;
     }
     var afterRecovery =
         new Outage(lineage().lostThrough() - Outage.SALVAGED_MICROS - Outage.MARGIN_MICROS, until);
-    return Stream.concat(Stream.of(afterRecovery), storage.outages().stream()).toList();
+    return Stream.concat(Stream.of(afterRecovery), known.stream()).toList();
   }
 
   /** A leader of format 10 or earlier has put whatever was unchecked by this time under a gap. */
@@ -169,6 +175,7 @@ public record View(
       Set<Integer> nodesWithPeers,
       Map<String, List<Long>> unorderedReaches,
       List<Outage> outages,
+      UnheardJvms unheardJvms,
       boolean founding,
       SkippedPositions skipped,
       AgentNotes agentNotes,
@@ -189,6 +196,7 @@ public record View(
             Set.of(),
             Map.of(),
             List.of(),
+            UnheardJvms.NONE,
             /* founding= */ false,
             SkippedPositions.NONE,
             AgentNotes.NONE,
@@ -203,6 +211,7 @@ public record View(
       unorderedReaches = Objects.requireNonNullElse(unorderedReaches, Map.of());
       givenUp = Objects.requireNonNullElse(givenUp, GivenUp.NOTHING);
       outages = Objects.requireNonNullElse(outages, List.of());
+      unheardJvms = Objects.requireNonNullElse(unheardJvms, UnheardJvms.NONE);
     }
 
     public Missed missedBy(String consumer) {

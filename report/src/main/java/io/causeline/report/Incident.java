@@ -1,5 +1,7 @@
 package io.causeline.report;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -40,6 +42,11 @@ public record Incident(String id, List<Gap> parts) {
   }
 
   public List<Report> suspects() {
-    return parts.stream().flatMap(part -> part.suspects().stream()).toList();
+    // What 0.8.0 has stored may list one under several parts.
+    Set<String> ids = new HashSet<>();
+    return parts.stream()
+        .flatMap(part -> part.suspects().stream())
+        .filter(suspect -> ids.add(suspect.id()))
+        .toList();
   }
 }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * What one partition has made of one rule's triggers.
  *
  * @param after those since this time were judged by the rule's present clauses, and counted
- * @param roughThrough the counts up to this time may be too high
+ * @param roughThrough the counts up to this time may be too high, or lack time that was skipped
  * @param earlier how many of those that are left unchecked are no longer told apart by second
  * @param earlierThrough the last second that those may lie in
  * @param seconds for the others: a second's distance from the one before, and then its count

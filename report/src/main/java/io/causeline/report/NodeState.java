@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param begunAt its events may have gone unrecorded from this time until it joined
  * @param origin where its agent says that it runs, for a witness.
  * @param lateSince the watermark of a live node that has long sent no later one, and is still
- *     waited for; else 0. It stays if the node is declared gone meanwhile
+ *     waited for; else 0. A node that is gone keeps that, or the start of its last silence
  * @param service what its agent says that it is
  * @param version likewise
  */
@@ -81,7 +81,7 @@ public record NodeState(
     return status == Status.LIVE && lateSince != 0;
   }
 
-  /** Its last watermark if it is late or silent, or was late when it was declared gone; else 0. */
+  /** Its last watermark if it is late or silent, or was when it was declared gone; else 0. */
   public long unheardSince() {
     return status == Status.SILENT ? since : lateSince;
   }

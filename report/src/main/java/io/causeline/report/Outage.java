@@ -1,5 +1,10 @@
 package io.causeline.report;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import java.util.List;
+
 /**
  * A time of which the ledger knows nothing, so that a JVM may have run in it unheard. Times are
  * microseconds of cluster time, widened by the clocks' error.
@@ -14,8 +19,11 @@ public record Outage(long from, long to) {
   /** An idle ledger is written to more often than this, and no monitor restarts as quickly. */
   public static final long STANDSTILL_MICROS = 1_500_000;
 
-  /** The ledger keeps this many. A leader reads each at once, unless the next comes first. */
-  public static final int KEPT = 4;
+  /** So many of the latest are kept as they were. A leader reads each at once. */
+  public static final int KEPT = 16;
+
+  /** Before format 14 the ledger forgot all but so many. */
+  public static final int KEPT_ONCE = 4;
 
   /** The end of a peer's unseen run. The peer's own gap covers all that came before. */
   public static Outage endOfPeer(long at) {
@@ -29,6 +37,26 @@ public record Outage(long from, long to) {
 
   public boolean endsPeer() {
     return from == to;
+  }
+
+  /**
+   * This one before a list that has the latest first. None is forgotten, since a long window or a
+   * trial may reach it: once there are too many, the two old ones that are nearest become one.
+   */
+  public List<Outage> before(List<Outage> earlier) {
+    List<Outage> all = new ArrayList<>(earlier);
+    all.add(0, this);
+    if (all.size() > 2 * KEPT) {
+      int at =
+          IntStream.range(KEPT, all.size() - 1)
+              .boxed()
+              .min(Comparator.comparingLong(it -> all.get(it).from - all.get(it + 1).to))
+              .orElseThrow();
+      Outage older = all.remove(at + 1);
+      Outage later = all.get(at);
+      all.set(at, new Outage(Math.min(older.from, later.from), Math.max(older.to, later.to)));
+    }
+    return List.copyOf(all);
   }
 
   public boolean overlaps(long since, long through) {

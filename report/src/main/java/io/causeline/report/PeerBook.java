@@ -66,6 +66,15 @@ public final class PeerBook {
     return knowers;
   }
 
+  /** Since when some peer has had no live node that knows it, or 0. */
+  public long unwatchedSince() {
+    return byName.values().stream()
+        .mapToLong(KnownPeer::unwatchedSince)
+        .filter(since -> since != 0)
+        .min()
+        .orElse(0);
+  }
+
   /** Takes a node's news in the order of its batches. They may come again from an earlier one. */
   public void note(PeerNews news, Entry entry) {
     int node = news.node();

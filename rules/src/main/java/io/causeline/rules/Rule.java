@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,15 @@ public record Rule(
   /** Every pattern of the rule, in the order written. */
   public List<Pattern> patterns() {
     return selectors().stream().flatMap(selector -> selector.alternatives().stream()).toList();
+  }
+
+  /** The kinds of actor that it names, in patterns or after {@code through}. */
+  public List<String> kinds() {
+    return Stream.concat(
+            patterns().stream().flatMap(it -> Stream.ofNullable(it.actor().kind())),
+            clauses.stream().flatMap(Clause::passedKinds))
+        .distinct()
+        .toList();
   }
 
   /** Whether an error from {@link Selector#error} is still this rule's. Old ones name no place. */

@@ -1,5 +1,6 @@
 package io.causeline.cli.reports;
 
+import java.util.Optional;
 import io.causeline.api.ApiClient;
 import io.causeline.api.GapSurvey;
 import io.causeline.cli.cluster.ClusterOptions;
@@ -42,8 +43,9 @@ public final class GapsCommand implements Callable<Integer> {
     ApiClient client = cluster.client();
     boolean wantsAll = json || id != null;
     GapSurvey survey = wantsAll ? new GapSurvey() : client.surveyGaps(this::printWhileStalled);
-    List<Incident> incidents =
-        Incident.of(wantsAll ? client.gaps(this::printWhileStalled) : survey.gaps()).stream()
+    List<Incident> all =
+        Incident.of(wantsAll ? client.gaps(this::printWhileStalled) : survey.gaps());
+    List<Incident> incidents = all.stream()
             .filter(it -> id == null ? !onlyOpen || it.isOpen() : it.id().equals(id))
             .toList();
     if (id != null && (json || incidents.isEmpty())) {
@@ -51,7 +53,7 @@ public final class GapsCommand implements Callable<Integer> {
     }
     LeftTriggers left = json || incidents.isEmpty() ? LeftTriggers.UNKNOWN : client.leftTriggers();
     for (Incident incident : incidents) {
-      print(incident, left, survey, client);
+      print(incident, left.in(incident, all), survey, client);
     }
     if (incidents.isEmpty() && !json) {
       Out.line(onlyOpen ? "No open gaps" : "No gaps");
@@ -72,7 +74,7 @@ public final class GapsCommand implements Callable<Integer> {
     }
   }
 
-  private void print(Incident incident, LeftTriggers left, GapSurvey survey, ApiClient client) {
+  private void print(Incident incident, Optional<LeftTriggers.Count> left, GapSurvey survey, ApiClient client) {
     if (json) {
       incident.parts().stream()
           .filter(part -> !onlyOpen || part.to() == null)
@@ -82,8 +84,7 @@ public final class GapsCommand implements Callable<Integer> {
     }
     Out.paragraph(ReportText.of(incident, left, survey));
     if (id != null) {
-      incident.parts().stream()
-          .flatMap(part -> client.withChains(part).suspects().stream())
+      new Incident(incident.id(), incident.parts().stream().map(client::withChains).toList()).suspects()
           .forEach(suspect -> Out.paragraph(ReportText.of("SUSPECT", suspect)));
     }
   }

@@ -1,5 +1,6 @@
 package io.causeline.cli.reports;
 
+import java.util.Optional;
 import io.causeline.api.GapSurvey;
 import io.causeline.api.export.ChainLayout;
 import io.causeline.cli.terminal.Table;
@@ -130,11 +131,11 @@ public final class ReportText {
   }
 
   public static String of(Incident incident) {
-    return of(incident, LeftTriggers.UNKNOWN, new GapSurvey());
+    return of(incident, Optional.empty(), new GapSurvey());
   }
 
   /** The fault once, and then for each rule what else it left unchecked. */
-  static String of(Incident incident, LeftTriggers left, GapSurvey survey) {
+  static String of(Incident incident, Optional<LeftTriggers.Count> left, GapSurvey survey) {
     Gap head = incident.head();
     List<Gap> others =
         incident.parts().stream().skip(1).filter(part -> !part.isWithdrawn()).toList();
@@ -164,11 +165,13 @@ public final class ReportText {
           table.row(rule, all.from(), all.to() == null ? "" : all.to(), of + more);
         });
     ReportText page = heading(head, incident.parts(), survey);
-    left.in(incident).stream()
-        .filter(count -> count > 0)
-        .mapToObj(
-            count -> Text.count(count, "trigger") + " of its rules and time, seen and unchecked")
-        .forEach(count -> page.fact("left", count + (incident.isOpen() ? " so far" : "")));
+    left.filter(count -> count.triggers() > 0)
+        .map(
+            count ->
+                (count.isShared() ? "at most " : "")
+                    + Text.count(count.triggers(), "trigger")
+                    + " of its rules and time, seen and unchecked")
+        .ifPresent(count -> page.fact("left", count + (incident.isOpen() ? " so far" : "")));
     return page.text + (byRule.isEmpty() ? "" : "\n" + table.toString().indent(2));
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.engine.chain;
 
+import io.causeline.rules.Selector;
 import io.causeline.report.Event;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
@@ -40,7 +41,7 @@ public final class Summary {
     String other =
         matches.size() == 1
             ? sentence(matches.get(0))
-            : matches.size() + " " + target(clause) + " events";
+            : matches.size() + " " + namesOf(clause.target()) + " events";
     String one = matches.size() == 1 ? "" : "there were ";
     return switch (clause.relation()) {
       case PRECEDED_BY -> " after " + other;
@@ -67,7 +68,7 @@ public final class Summary {
           case CAUSES -> " came of it";
         };
     return ", and it is in doubt whether "
-        + (clause.count() == 1 ? "the " + target(clause) : clause.count() + " of " + target(clause))
+        + (clause.count() == 1 ? "the " + namesOf(clause.target()) : clause.count() + " of " + namesOf(clause.target()))
         + relation
         + (clause.through().isEmpty() ? "" : " by the allowed path")
         + (limits.isEmpty() ? "" : " within " + String.join(" and ", limits))
@@ -79,11 +80,15 @@ public final class Summary {
   }
 
   private static String missing(Clause clause, boolean stepsRanOut) {
+    String of = clause.distinctVariable() == Clause.NONE ? " " : " distinct values in ";
     String none =
-        (clause.count() == 1 ? "no " : "fewer than " + clause.count() + " ") + target(clause);
+        (clause.count() == 1 ? "no " : "fewer than " + clause.count() + of) + namesOf(clause.target());
     String time =
         clause.withinMicros() == Clause.NONE ? "" : " within " + duration(clause.withinMicros());
-    String window = stepsRanOut ? " within " + steps(clause) : time;
+    Selector unless = clause.unless();
+    String window =
+        (stepsRanOut ? " within " + steps(clause) : time)
+            + (unless == null ? "" : ", other than with " + namesOf(unless) + " between");
     String way = clause.through().isEmpty() ? "" : " by the allowed path";
     return switch (clause.relation()) {
       case PRECEDED_BY -> " with " + none + " before it" + way + window;
@@ -93,8 +98,8 @@ public final class Summary {
     };
   }
 
-  private static String target(Clause clause) {
-    return clause.target().alternatives().stream()
+  private static String namesOf(Selector selector) {
+    return selector.alternatives().stream()
         .map(Summary::name)
         .distinct()
         .collect(Collectors.joining(" or "));

@@ -226,7 +226,7 @@ final class NodeGaps {
         && node.hasEnded()
         && node.lateSince() != 0
         && hole.from() > node.lateSince()) {
-      // It was declared gone while it was still waited for.
+      // It was declared gone before this monitor saw it as silent.
       stateSilence(node, new Silence(node.lateSince(), node.since()));
     }
     Silence silence = silences.get(hole.node());

@@ -39,6 +39,13 @@ public final class UncheckedTimes {
   private final Map<String, OfRule> byRule = new HashMap<>();
   private long uncountedThrough;
 
+  /** Whether it has fewer than it last gave. No new gap tells of that. */
+  private boolean hasShrunk;
+
+  public boolean hasShrunk() {
+    return hasShrunk;
+  }
+
   /** Each of these triggers may lie anywhere between the two times, or be another partition's. */
   public void addRoughly(String rule, long from, long to, long triggers) {
     for (long second = from / SECOND; second <= to / SECOND; second++) {
@@ -55,6 +62,18 @@ public final class UncheckedTimes {
       Map.Entry<Long, Long> first = own.bySecond.pollFirstEntry();
       own.earlier += first.getValue();
       own.earlierThrough = Math.max(own.earlierThrough, first.getKey());
+    }
+  }
+
+  /** Takes back a trigger that was added, and has since got its verdict. */
+  public void remove(String rule, long time) {
+    hasShrunk = true;
+    OfRule own = byRule.get(rule);
+    long second = time / SECOND;
+    if (own != null && own.bySecond.containsKey(second)) {
+      own.bySecond.computeIfPresent(second, (unused, left) -> left > 1 ? left - 1 : null);
+    } else if (own != null && second <= own.earlierThrough && own.earlier > 0) {
+      own.earlier--;
     }
   }
 
@@ -78,8 +97,13 @@ public final class UncheckedTimes {
     return time > uncountedThrough;
   }
 
-  /** Its counts for some rules, given the time after which each was judged in its present form. */
-  public Map<String, JudgedRule> of(Map<String, Long> judgedAfter) {
+  /**
+   * Its counts for some rules, given the time after which each was judged in its present form.
+   *
+   * @param skippedThrough up to this time, the pass has left triggers that it never saw
+   */
+  public Map<String, JudgedRule> of(Map<String, Long> judgedAfter, long skippedThrough) {
+    hasShrunk = false;
     int secondsMax = Math.max(1, SECONDS_STATED_MAX / Math.max(1, byRule.size()));
     Map<String, JudgedRule> rules = new HashMap<>();
     judgedAfter.forEach(
@@ -89,9 +113,7 @@ public final class UncheckedTimes {
           rules.put(
               rule,
               JudgedRule.of(
-                  after,
-                  own.roughThrough,
-                  own.earlier,
+                  after, Math.max(own.roughThrough, skippedThrough), own.earlier,
                   own.earlierThrough,
                   own.bySecond,
                   secondsMax));

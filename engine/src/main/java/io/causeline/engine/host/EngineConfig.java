@@ -40,6 +40,12 @@ public final class EngineConfig {
 
   public Naming naming = Naming.AS_RECORDED;
 
+  /**
+   * Whether to doubt all that a JVM which ran unheard could have decided. A cluster learns of such
+   * a JVM after those verdicts, so its leader states their gaps. A trial knows beforehand.
+   */
+  public boolean doubtsUnheardRaces;
+
   /** Null for all. Other slices are read only for the events that these ones' triggers need. */
   public @Nullable LongPredicate slicesWithTriggers;
 

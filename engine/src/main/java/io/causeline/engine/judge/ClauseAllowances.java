@@ -1,5 +1,10 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.judge.budget.Effort;
+import io.causeline.engine.judge.budget.SearchCosts;
+import io.causeline.engine.judge.budget.ElementWork;
+import io.causeline.engine.judge.budget.ChainRoom;
+import io.causeline.engine.judge.budget.SearchRoom;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;

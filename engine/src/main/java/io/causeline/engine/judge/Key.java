@@ -1,5 +1,7 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.judge.budget.Effort;
+import io.causeline.engine.judge.budget.TriggerBudget;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;

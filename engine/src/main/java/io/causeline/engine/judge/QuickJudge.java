@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.judge.budget.Effort;
 import io.causeline.engine.judge.EncodedValues.Layout;
 import io.causeline.engine.judge.partition.Counts;
 import io.causeline.engine.judge.partition.TriggerState;

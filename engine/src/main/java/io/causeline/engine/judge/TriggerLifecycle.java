@@ -1,5 +1,7 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.judge.budget.Effort;
+import io.causeline.engine.judge.budget.TriggerBudget;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.ChainSize;
 import io.causeline.engine.host.Timing;
@@ -272,9 +274,7 @@ final class TriggerLifecycle {
 
   /** Whether a trigger can have only one violation, and stays only so that its report may grow. */
   private boolean isReportedInFull(Check check, int use) {
-    return TriggerState.of(row.use(use)) == TriggerState.REPORTED
-        && check.relation != Relation.CONCURRENT_WITH
-        && !check.hasSeveralWays;
+    return TriggerState.of(row.use(use)) == TriggerState.REPORTED && check.hasOneViolation();
   }
 
   /**
@@ -376,7 +376,7 @@ final class TriggerLifecycle {
       count(settledAt, check, Counts.Kind.HELD);
       key.noteHeld(check, use);
     } else if (state == TriggerState.UNCHECKED && outcomes.hasHeld()) {
-      key.scope.output.counts.decideUnchecked(settledAt, check, Counts.Kind.HELD);
+      decideUnchecked(check, use, Counts.Kind.HELD);
     } else if (state == TriggerState.UNCHECKED && key.scope.isLate) {
       int cell = row.cellOf(use);
       var trigger =
@@ -475,13 +475,17 @@ final class TriggerLifecycle {
     }
     boolean firstReport = after.isReported() && !before.isReported();
     if (firstReport && before == TriggerState.UNCHECKED) {
-      key.scope.output.counts.decideUnchecked(settledAt, check, Counts.Kind.VIOLATED);
+      decideUnchecked(check, use, Counts.Kind.VIOLATED);
     } else if (firstReport) {
       count(settledAt, check, Counts.Kind.VIOLATED);
     } else if (after.hasVerdict() && !before.hasVerdict()) {
       count(settledAt, check, Counts.Kind.UNCHECKED);
     }
     return firstReport;
+  }
+
+  private void decideUnchecked(Check check, int use, Counts.Kind verdict) {
+    key.scope.output.decideUnchecked(check, row.clock(row.cellOf(use)), settledAt, verdict);
   }
 
   private void count(long time, Check check, Counts.Kind kind) {

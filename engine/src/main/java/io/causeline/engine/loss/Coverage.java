@@ -662,15 +662,17 @@ public final class Coverage {
     return doubt == null && since > from ? Doubt.BEFORE_RULE : doubt;
   }
 
-  public void noteOutages(List<Outage> latest) {
+  public void noteOutages(List<Outage> latest, boolean doubtsAllRaces) {
     known.outages = latest;
+    known.doubtsUnheardRaces = doubtsAllRaces;
   }
 
-  /** For a window of a set length, the leader states the gap. */
+  /** In a cluster, the leader states the gap for a window of a set length, and for an end. */
   private boolean mayHaveRacedUnheard(Check check, Slot slot, long from, long to) {
-    return check.relation == Relation.CONCURRENT_WITH
-        && check.closesWithHistory
-        && slot.equals(check.target)
+    boolean isRace = check.relation == Relation.CONCURRENT_WITH && slot.equals(check.target);
+    return (known.doubtsUnheardRaces
+            ? isRace || !slot.needsOrder()
+            : isRace && check.closesWithHistory)
         && known.outages.stream().anyMatch(outage -> outage.overlaps(from, to));
   }
 
@@ -713,6 +715,11 @@ public final class Coverage {
       return Long.MIN_VALUE;
     }
     return Collections.max(known.planUsedThrough.headMap(since).values());
+  }
+
+  /** The end of the last time that was skipped, or 0. */
+  public long skippedThrough() {
+    return known.losses.all(Hidden.SLICES).stream().mapToLong(Loss::to).max().orElse(0);
   }
 
   public boolean wasSkipped(long from, long to) {

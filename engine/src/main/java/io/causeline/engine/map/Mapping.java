@@ -1,5 +1,9 @@
 package io.causeline.engine.map;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.wire.Role;
 import io.causeline.engine.past.Keepers;
 import io.causeline.engine.past.PastRecords;
 import io.causeline.engine.past.RecentRecords;
@@ -56,6 +60,10 @@ public final class Mapping {
   private final Tally starts = new Tally();
   private final Set<String> messages = new TreeSet<>();
   private boolean isCutShort;
+  private boolean lacksCauses;
+
+  /** For the record at hand. */
+  private final Long2LongMap startsOfCauses = new Long2LongOpenHashMap();
 
   /** With a {@code start}, it maps only that message and what it causes. */
   public Mapping(@Nullable String start, Keepers keepers, Executor fetching, long heapBytes) {
@@ -119,6 +127,7 @@ public final class Mapping {
   }
 
   private void count(Spot spot, Way way, @Nullable Spot send) {
+    startsOfCauses.clear();
     long startedAt = start == null ? NO_START : startOf(spot);
     if (start != null && startedAt == NO_START) {
       return;
@@ -143,12 +152,12 @@ public final class Mapping {
     for (int left = CAUSES_MOST; left > 0; left--) {
       if (at.isOfActor()) {
         return at.type().role.kind();
-      } else if (CrossingRecord.isRead(at.type())) {
+      } else if (CrossingRecord.isRead(at.type()) && !isAnswerToThread(at)) {
         return placeOf(transportOf(at));
       } else if (at.type().hidesCauses()) {
         return "(stream)";
       }
-      long earlier = causeOf(at);
+      long earlier = isAnswerToThread(at) ? at.previous() : causeOf(at);
       Spot cause = recent.find(earlier, at);
       if (cause == null) {
         return earlier != Stamp.NONE
@@ -160,19 +169,35 @@ public final class Mapping {
     return UNKNOWN;
   }
 
-  /** The clock of the earliest receive of the start among a record's causes. */
-  private long startOf(Spot spot) {
-    long found = NO_START;
-    Spot at = spot;
-    for (int left = CAUSES_MOST; at != null && left > 0 && !at.type().hidesCauses(); left--) {
-      found = Objects.equals(start, at.received()) ? at.clock() : found;
-      Spot cause = recent.find(causeOf(at), at);
-      // A join has two causes, and one from outside says nothing of what it goes on with.
-      at =
-          cause == null && at.type().kind == RecordKind.JOIN
-              ? recent.find(at.previous(), at)
-              : cause;
+  /** A thread that has read an answer goes on for whoever it acted for before. */
+  private static boolean isAnswerToThread(Spot spot) {
+    RecordType type = spot.type();
+    return type.kind == RecordKind.JOIN
+        && type.role.nature() == Role.Nature.THREAD
+        && !type.role.isFrameworks()
+        && (!CrossingRecord.isRead(type) || transportOf(spot).isResponse());
+  }
+
+  /**
+   * The clock of the earliest receive of the start among a record's causes. Where two lines of
+   * causes join, it is of the younger flow, which has only used what the older one left.
+   */
+  private long startOf(@Nullable Spot spot) {
+    if (spot == null || spot.type().hidesCauses()) {
+      return NO_START;
+    } else if (startsOfCauses.containsKey(spot.id())) {
+      return startsOfCauses.get(spot.id());
+    } else if (startsOfCauses.size() >= CAUSES_MOST) {
+      lacksCauses = true;
+      return NO_START;
     }
+    startsOfCauses.put(spot.id(), NO_START);
+    long found = startOf(recent.find(causeOf(spot), spot));
+    if (spot.type().kind == RecordKind.JOIN) {
+      found = Math.max(found, startOf(recent.find(spot.previous(), spot)));
+    }
+    found = found == NO_START && Objects.equals(start, spot.received()) ? spot.clock() : found;
+    startsOfCauses.put(spot.id(), found);
     return found;
   }
 
@@ -229,6 +254,9 @@ public final class Mapping {
     }
     if (recent.lacksSome()) {
       notes.add("Some records of this time are missing, so counts may be too low.");
+    }
+    if (lacksCauses) {
+      notes.add("Only " + CAUSES_MOST + " causes of a message were followed, so some may be left out.");
     }
     if (isCutShort) {
       notes.add("Only the first " + EDGES_MOST + " ways are shown.");

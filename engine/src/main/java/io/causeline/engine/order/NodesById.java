@@ -16,6 +16,7 @@ public final class NodesById {
   private List<NodeState> nodes = List.of();
   private ForgottenNodes forgotten = ForgottenNodes.NONE;
   private List<Outage> outages = List.of();
+  private boolean doubtsUnheardRaces;
   private long firstJoin = Long.MAX_VALUE;
 
   /** The last set of nodes that {@link #areSilent} in this roster. Any thread may change it. */
@@ -39,8 +40,13 @@ public final class NodesById {
     forgotten = those;
   }
 
-  public void setOutages(List<Outage> latest) {
+  public void setOutages(List<Outage> latest, boolean doubtsRaces) {
     outages = latest;
+    doubtsUnheardRaces = doubtsRaces;
+  }
+
+  public boolean doubtsUnheardRaces() {
+    return doubtsUnheardRaces;
   }
 
   /** When nodes may have run that are not here. */

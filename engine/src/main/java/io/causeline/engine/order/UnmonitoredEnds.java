@@ -13,7 +13,10 @@ import io.causeline.wire.Stamp;
 public final class UnmonitoredEnds {
   private UnmonitoredEnds() {}
 
-  /** Whether an event's past, or its causes, took nothing from one in this time. */
+  /**
+   * Whether an event's past, or its causes, took nothing from one in this time. A call's stamp
+   * shows only that some earlier caller had an agent, since a gateway may pass it on.
+   */
   public static boolean noneBefore(
       Graph graph, Unmonitored declared, long event, Relation relation, long from, long to) {
     long skew = graph.skewSince(from);
@@ -23,7 +26,7 @@ public final class UnmonitoredEnds {
             relation,
             Math.max(0, from - skew),
             to + skew,
-            it -> isUnstamped(it) && isDeclared(it, declared))
+            it -> CrossingRecord.isAnyRead(it.type) && isDeclared(it, declared))
         && (!declared.journal()
             || relation.causal()
             || Recoveries.areAllExplained(graph, event, from, to));
@@ -42,11 +45,7 @@ public final class UnmonitoredEnds {
         it -> CrossingRecord.isWrite(it.type) && isDeclared(it, declared));
   }
 
-  /** A call with a stamp comes from a JVM with an agent. */
-  private static boolean isUnstamped(Vertex record) {
-    return CrossingRecord.isRepeatedRead(record.type)
-        || (CrossingRecord.isRead(record.type) && !Stamp.isRecord(record.cause));
-  }
+  
 
   private static boolean isDeclared(Vertex record, Unmonitored declared) {
     if (record.type.mark().writesJournal()) {

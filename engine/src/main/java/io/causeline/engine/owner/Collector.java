@@ -60,7 +60,7 @@ final class Collector {
     OpenSince openSince = OpenSince.UNKNOWN;
 
     for (Partition partition : all) {
-      partition.coverEndedRules(plan.edition(), situation.openSince(), told, gaps);
+      partition.coverEndedRules(plan.edition(), situation.openSince(), told, gaps, tally);
       if (partition.debts.isEmpty() && !partition.pass.hasNews) {
         continue;
       }

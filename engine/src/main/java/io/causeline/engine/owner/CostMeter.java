@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.judge.ClauseAllowances;
-import io.causeline.engine.judge.SearchCosts;
+import io.causeline.engine.judge.budget.SearchCosts;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Cell;

@@ -79,7 +79,7 @@ final class CoverageStatements {
       replacesFrom = situation.rosterTime();
     }
     long every = isPressing(situation) ? Timing.RETRY : ROUTINE_EVERY_MICROS;
-    if (!reviews.wants(partition, pass)
+    if (!(reviews.wants(partition, pass) || own.pass.scope.output.left.hasShrunk())
         || situation.now() - statedAt < every
         || own.covered < situation.checkedThrough().get(partition)
         // A late pass will soon know better. But nothing must rest on an earlier pass until then.
@@ -102,7 +102,7 @@ final class CoverageStatements {
         tookOverLate || own.debts.all().noneMatch(Debt::isOfNode),
         reviews.statements(),
         own.pass.judgedThrough(),
-        own.pass.scope.output.left.of(judgedAfter),
+        own.pass.scope.output.left.of(judgedAfter, known.skippedThrough()),
         Lack.bounded(known.lossesOfRecordsOrState().flatMap(it -> lacks(it, own.pass)).toList()));
   }
 

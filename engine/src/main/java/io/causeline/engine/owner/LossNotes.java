@@ -45,7 +45,7 @@ final class LossNotes {
     noteLosses(delivery.outline);
     noteFalls(delivery);
     Coverage coverage = scope.coverage;
-    coverage.noteOutages(roster.outages());
+    coverage.noteOutages(roster.outages(), roster.doubtsUnheardRaces());
     coverage.noteUnmonitoredWrites(delivery.unmonitored);
     coverage.fates().add(delivery.outline.fates());
   }

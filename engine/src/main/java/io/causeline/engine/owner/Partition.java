@@ -106,11 +106,12 @@ final class Partition implements Precedence.Cursor {
   }
 
   /**
-   * States the gaps for what was still unjudged when a rule ended.
+   * States the gaps for what was still unjudged when a rule ended, which its counts lack too.
    *
    * @param told up to this time, the leader's gap has what this partition has not judged
    */
-  void coverEndedRules(RuleEdition rules, OpenSince openSince, long told, GapBook gaps) {
+  void coverEndedRules(
+      RuleEdition rules, OpenSince openSince, long told, GapBook gaps, Tally tally) {
     long coveredBefore = Math.max(covered, endingsThrough);
     for (EndedRule rule : rules.ended()) {
       if (rule.endedAt() > coveredBefore) {
@@ -125,6 +126,9 @@ final class Partition implements Precedence.Cursor {
                 : Math.max(covered - rule.reachMicros(), openSince.get(rule.name(), number));
         long uncovered = Math.max(rule.installedAt(), told - rule.reachMicros());
         gaps.addEnded(rule, Math.max(from, uncovered), number, from < covered);
+        if (pass.roster.anyRanBetween(covered, rule.endedAt())) {
+          tally.loseCountOf(rule);
+        }
         endingsThrough = Math.max(endingsThrough, rule.endedAt());
       }
     }

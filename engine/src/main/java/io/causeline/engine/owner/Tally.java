@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -80,6 +81,15 @@ final class Tally {
       if (rule.installedAt() <= time) {
         add(rule.rule().name(), RuleCounts.INEXACT);
       }
+    }
+  }
+
+  /** The same for a rule's last triggers, unless its counts have begun anew since. */
+  void loseCountOf(EndedRule ended) {
+    if (plan.edition().rules().stream()
+        .noneMatch(
+            it -> it.rule().name().equals(ended.name()) && it.installedAt() >= ended.endedAt())) {
+      add(ended.name(), RuleCounts.INEXACT);
     }
   }
 

@@ -202,6 +202,11 @@ public final class Check {
             .anyMatch(slot -> slot != null && slot.mayBeOwed);
   }
 
+  /** Whether a trigger can break it only once. */
+  public boolean hasOneViolation() {
+    return relation != Relation.CONCURRENT_WITH && !hasSeveralWays;
+  }
+
   /** The kind of the actor whose steps are counted. */
   public String steppedKind() {
     return Objects.requireNonNull(namedActors.get(0).kind());

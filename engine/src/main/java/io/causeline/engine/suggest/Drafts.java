@@ -90,9 +90,10 @@ final class Drafts {
         (pair.looksBack
                 ? pair.other.message() + "-before-" + pair.trigger.message()
                 : pair.trigger.message() + "-gets-" + pair.other.message())
-            .replaceAll("([a-z\\d])([A-Z])", "$1-$2")
+            .replaceAll("([\\p{Ll}\\d])(\\p{Lu})", "$1-$2")
             .toLowerCase(Locale.ROOT)
-            .replaceAll("[^a-z\\d]+", "-");
+            .replaceAll("[^\\p{L}\\p{M}\\d]+", "-")
+            .replaceAll("^-|-$", "");
     String name = plain;
     for (int number = 2; !names.add(name); number++) {
       name = plain + "-" + number;

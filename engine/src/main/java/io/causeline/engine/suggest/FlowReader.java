@@ -73,6 +73,9 @@ final class FlowReader {
 
   private long events;
 
+  /** How many records had a key that could not be read. */
+  long unreadable;
+
   FlowReader(String field, RecentRecords recent, long heapBytes) {
     this.field = field;
     this.recent = recent;
@@ -90,7 +93,9 @@ final class FlowReader {
   void read(Records slice) {
 
     for (int position = 0; position < slice.table.size(); position++) {
-      long key = slice.has(position) ? keyOf(slice, position) : NO_KEY;
+      Object value = slice.has(position) ? valueOf(slice, position) : null;
+      unreadable += value == Values.UNREADABLE ? 1 : 0;
+      long key = keyOf(value);
       if (key != NO_KEY && isSampled(key)) {
         pending.add(new Keyed(slice.id(position), slice.clock(position), key));
       }
@@ -113,7 +118,7 @@ final class FlowReader {
     return Long.numberOfLeadingZeros(HashCommon.murmurHash3(key)) >= sampleBits;
   }
 
-  private long keyOf(Records slice, int position) {
+  private @Nullable Object valueOf(Records slice, int position) {
     RecordType type = slice.type(position);
     if (type.number >= places.length) {
       int known = places.length;
@@ -123,7 +128,10 @@ final class FlowReader {
     if (places[type.number] == NOT_LOOKED_UP) {
       places[type.number] = type.mark() == Mark.NONE ? type.fields().indexOf(field) : -1;
     }
-    Object value = places[type.number] < 0 ? null : slice.field(position, places[type.number]);
+    return places[type.number] < 0 ? null : slice.field(position, places[type.number]);
+  }
+
+  private static long keyOf(@Nullable Object value) {
     return value == null || value == Values.UNREADABLE ? NO_KEY : Keys.code(value);
   }
 
@@ -266,7 +274,7 @@ final class FlowReader {
         isBlind |= isCause && known < 0 && after == 0 && !flow.events.isEmpty();
         return;
       }
-      long itsKey = keyOf(spot.records(), spot.position());
+      long itsKey = keyOf(valueOf(spot.records(), spot.position()));
       if (itsKey == key
           && spot.clock() == end.clock()
           && !flow.has(id)

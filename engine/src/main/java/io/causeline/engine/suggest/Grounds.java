@@ -26,6 +26,13 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     return Stream.of(mined, later).flatMap(Stream::ofNullable);
   }
 
+  /** Why no trial could judge the draft, if none could. */
+  Optional<String> whyUnjudged() {
+    return trials().allMatch(it -> it.cannotBeJudged() != null)
+        ? trials().map(Tried.OfRule::cannotBeJudged).findFirst()
+        : Optional.empty();
+  }
+
   /** The engine's verdicts overrule the quick reading. Empty if they leave nothing to propose. */
   Optional<Suggested.Proposal> proposal() {
     RuleCounts all = trials().map(Tried.OfRule::counts).reduce(RuleCounts.NONE, RuleCounts::plus);
@@ -33,7 +40,8 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     Pair pair = draft.candidate().pair();
     Kind kind = draft.candidate().kind();
     boolean isRare = pair.share(pair.ordered) > 1 - EXCEPTIONS_MOST;
-    if (all.violated() > 0) {
+    // A flow that began before the mined time did looks violated there, but not later.
+    if (all.violated() > 0 || (later != null && later.suspect() != null)) {
       kind = kind == Kind.ALWAYS ? Kind.EXCEPTION : kind;
     } else if (!isRare && (mined != null ? all.unchecked() == 0 : all.held() > all.unchecked())) {
       // The quick reading cannot follow a journal or a topic, as the engine has.
@@ -57,7 +65,7 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
                 draft.text(),
                 sentences(kind, pair),
                 later == null ? RuleCounts.NONE : later.counts(),
-                example()))
+                example(kind)))
         : Optional.empty();
   }
 
@@ -65,11 +73,12 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     return trials().anyMatch(it -> it.suspect() != null);
   }
 
-  private @Nullable Report example() {
+  private @Nullable Report example(Kind kind) {
     return Stream.concat(
             trials().flatMap(it -> it.groups().stream()).map(Tried.Group::example),
-            trials()
-                .filter(it -> draft.candidate().kind() != Kind.ALWAYS)
+            Stream.of(later, mined)
+                .flatMap(Stream::ofNullable)
+                .filter(it -> kind != Kind.ALWAYS)
                 .map(Tried.OfRule::suspect))
         .filter(Objects::nonNull)
         .findFirst()
@@ -91,7 +100,7 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
                       .formatted(other, trigger, pair.inTime, pair.triggers, howRaced(pair));
           case EXCEPTION -> order + " nearly always" + howBroken(pair) + ".";
           case ALWAYS ->
-              "%s, at most %d ms apart.".formatted(order, (pair.longestMicros + 999) / 1_000);
+              "%s, at most %d ms apart in the flows that were read.".formatted(order, (pair.longestMicros + 999) / 1_000);
         });
     if (mined != null) {
       lines.add("Judged on the time that was mined: " + mined.inWords() + ".");

@@ -1,5 +1,6 @@
 package io.causeline.engine.suggest;
 
+import java.util.List;
 import java.util.BitSet;
 
 /** How the events of one kind stand to each trigger of another, in the flows that were mined. */
@@ -37,6 +38,34 @@ final class Pair {
     this.trigger = trigger;
     this.other = other;
     this.looksBack = looksBack;
+  }
+
+  /** Takes the longest time from all these flows, also from those that were not counted. */
+  void measure(List<Flow> flows) {
+    for (Flow flow : flows) {
+      for (int at = 0; at < flow.events.size(); at++) {
+        int nearest = is(flow.get(at), trigger) ? nearestInOrder(flow, at) : -1;
+        if (nearest >= 0) {
+          long apart = Math.abs(flow.get(at).clock() - flow.get(nearest).clock());
+          longestMicros = Math.max(longestMicros, apart);
+        }
+      }
+    }
+  }
+
+  private int nearestInOrder(Flow flow, int from) {
+    int step = looksBack ? -1 : 1;
+    for (int at = from + step; at >= 0 && at < flow.events.size(); at += step) {
+      boolean isOrdered = (flow.get(Math.max(at, from)).after() & 1L << Math.min(at, from)) != 0;
+      if (isOrdered && is(flow.get(at), other)) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  private static boolean is(Flow.Event event, Happening what) {
+    return event.what().equals(what) || event.what().ofAnybody().equals(what);
   }
 
   double share(int count) {

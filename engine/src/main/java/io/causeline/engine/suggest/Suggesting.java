@@ -45,6 +45,9 @@ public final class Suggesting {
   private final long shownSince;
   private final List<String> notes = new ArrayList<>();
 
+  /** Whether something that may be a race has not been judged. */
+  private boolean mayLackRace;
+
   private record Reading(List<Flow> flows, long through) {}
 
   /** Throws {@link BadQuery} unless a {@code show} records the field. */
@@ -102,28 +105,37 @@ public final class Suggesting {
     var later = new Window(split + 1, isBusy ? split + mined.micros() / 3 : window.to());
     var table = new FlowTable(reading.flows, split);
     long flows = table.flows.size();
-    List<Drafts.Draft> drafts = drafts(table);
+    List<Drafts.Draft> drafts = drafts(table, reading.flows);
     reading.flows.forEach(flow -> flow.events.clear());
 
     notes.add(
         "Mined from %d flows of %s, from %s to %s."
             .formatted(flows, field, Times.instant(mined.from()), Times.instant(mined.to())));
     if (flows < Candidates.TRIGGERS_LEAST) {
+      mayLackRace = true;
       notes.add("That is too few. Let more traffic pass, or read further back.");
     } else if (later.micros() <= 0) {
       notes.add("There was too little traffic to keep some of it back for scoring.");
     }
     Map<String, Tried.OfRule> onMined = isBusy ? Map.of() : judge(drafts, mined, 0);
     Map<String, Tried.OfRule> onLater = judge(drafts, later, mined.micros());
-    List<Proposal> proposals =
-        drafts.stream()
-            .flatMap(
-                it ->
-                    new Grounds(it, onMined.get(it.name()), onLater.get(it.name()))
-                        .proposal().stream())
-            .toList();
+    List<Proposal> proposals = new ArrayList<>();
+    for (Drafts.Draft draft : drafts) {
+      var grounds = new Grounds(draft, onMined.get(draft.name()), onLater.get(draft.name()));
+      Optional<Proposal> proposal = grounds.proposal();
+      proposal.ifPresentOrElse(
+          proposals::add, () -> grounds.whyUnjudged().ifPresent(why -> leaveOut(draft, why)));
+    }
+    if (!mayLackRace && proposals.stream().noneMatch(it -> it.kind() == Kind.RACE)) {
+      notes.add("No race was found.");
+    }
     return new Suggested(
         flows, declarations, best(proposals, Proposal::kind, limit), List.of(), notes);
+  }
+
+  private void leaveOut(Drafts.Draft draft, String why) {
+    mayLackRace |= draft.candidate().kind() == Kind.RACE;
+    notes.add("The proposal %s is left out: %s.".formatted(draft.name(), why));
   }
 
   private Reading read(PastRecords source, Window window) {
@@ -132,6 +144,16 @@ public final class Suggesting {
     long through = recent.read(window, RECORDS_MINED_MOST, reader::read);
     if (recent.lacksSome()) {
       notes.add("Some records of this time are missing.");
+    }
+    if (reader.unreadable > 0) {
+      notes.add(
+          "In %d events %s is unreadable, so they are left out.%s"
+              .formatted(
+                  reader.unreadable,
+                  field,
+                  field.contains("()")
+                      ? " A method that is no plain getter needs the agent's option `methods`."
+                      : ""));
     }
     return new Reading(reader.flows(), through);
   }
@@ -149,15 +171,22 @@ public final class Suggesting {
   }
 
   /** More are tried than are wanted, since the engine refutes some. */
-  private List<Drafts.Draft> drafts(FlowTable table) {
+  private List<Drafts.Draft> drafts(FlowTable table, List<Flow> allFlows) {
     List<Candidates.Candidate> all =
         new Candidates(table, keepers::awaitTurn)
             .byKind().values().stream().flatMap(List::stream).toList();
     var drafts = new Drafts(field, table);
-    return best(all, Candidates.Candidate::kind, limit + limit / 2 + 2).stream()
-        .map(drafts::of)
-        .filter(it -> compile(List.of(it)).isPresent())
-        .toList();
+    List<Drafts.Draft> written = new ArrayList<>();
+    for (var candidate : best(all, Candidates.Candidate::kind, limit + limit / 2 + 2)) {
+      candidate.pair().measure(allFlows);
+      Drafts.Draft draft = drafts.of(candidate);
+      if (compile(List.of(draft)).isPresent()) {
+        written.add(draft);
+      } else {
+        leaveOut(draft, "no rule can write one of its names");
+      }
+    }
+    return written;
   }
 
   /** Each kind is sure of a third of the places, and those that are left go by rank. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.trial;
 
+import java.util.Objects;
 import io.causeline.report.InstalledClause;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -32,21 +33,28 @@ final class Declarations {
         epochs.clear();
         continue;
       }
-      // Each later text has raised the version, and so may switches have.
-      int version = installed.rules().version() - (texts.size() - 1 - at);
+      
       if (text.appliedAt() >= installed.textsKnownFrom()) {
-        var since = new Since(Math.min(version, versionBy(installed, text)), text.appliedAt());
+        int version =
+            text.rulesVersion() != null ? text.rulesVersion() : highestVersionOf(at, installed);
+        var since = new Since(version, text.appliedAt());
         epochs.add(0, new Epoch(since, new RuleSets(bySet).all()));
       }
     }
   }
 
-  private static int versionBy(Installed installed, Installed.Text text) {
+  /** For a text whose version was not stored. Each later text has raised it, and so may switches. */
+  private static int highestVersionOf(int at, Installed installed) {
+    List<Installed.Text> texts = installed.texts();
+    int highest = installed.rules().version() + 1;
+    for (int later = texts.size() - 1; later >= at; later--) {
+      highest = Objects.requireNonNullElse(texts.get(later).rulesVersion(), highest - 1);
+    }
     return installed.rules().rules().stream()
         .flatMap(rule -> rule.clauses().stream())
-        .filter(clause -> clause.installedAt() >= text.appliedAt())
+        .filter(clause -> clause.installedAt() >= texts.get(at).appliedAt())
         .mapToInt(InstalledClause::since)
-        .reduce(Integer.MAX_VALUE, Math::min);
+        .reduce(highest, Math::min);
   }
 
   boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.causeline.engine.trial;
 
+import org.jspecify.annotations.Nullable;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.wire.Sighting;
 import java.util.List;
@@ -12,16 +13,19 @@ import java.util.Set;
  * @param texts each set's texts, the earliest first, from the one that was in force as the trial's
  *     records begin
  * @param textsKnownFrom before this time, some set had a text that is no longer kept
- * @param foundNames names of the rules' that some JVM has had
  */
 public record Installed(
     RuleEdition rules,
     long knownAt,
     List<Text> texts,
     long textsKnownFrom,
-    List<Sighting> catalog,
-    Set<String> foundNames) {
+    Testimony testimony) {
 
-  /** It is empty if it removed its set. */
-  public record Text(String set, long appliedAt, String text) {}
+  /**
+   * One text of one set.
+   *
+   * @param text empty if it removed its set
+   * @param rulesVersion that of all rules which it made; null if it was stored by 0.8.0 or earlier
+   */
+  public record Text(String set, long appliedAt, String text, @Nullable Integer rulesVersion) {}
 }

@@ -48,10 +48,12 @@ public final class Recorded {
   final Installed installed;
   private final Declarations declarations;
   private final List<Watch> watches = new ArrayList<>();
+  private volatile List<Sighting> catalog;
 
   public Recorded(Installed installed) {
     this.installed = installed;
     declarations = new Declarations(installed);
+    catalog = installed.testimony().catalog();
     for (InstalledRule each : installed.rules().rules()) {
       Rule rule = each.rule();
       for (Clause clause : rule.clauses()) {
@@ -84,7 +86,11 @@ public final class Recorded {
   }
 
   public List<Sighting> catalog() {
-    return installed.catalog();
+    return catalog;
+  }
+
+  void readCatalogAgain() {
+    catalog = installed.testimony().catalog();
   }
 
   /** Since when an installed rule has named a type without a break. */
@@ -97,8 +103,9 @@ public final class Recorded {
     return watching(it -> includes(it, pattern)).isPresent();
   }
 
-  Fit fit(Rule rule, RuleSet file) {
-    var needs = new Needs();
+  /** {@code isPast} says whether the catalog has all that happened in the time that is tried. */
+  Fit fit(Rule rule, RuleSet file, boolean isPast) {
+    var needs = new Needs(isPast && catalog.size() < Sighting.COUNT_MAX);
     needs.add(
         Since.earliest(
             Stream.concat(
@@ -107,7 +114,7 @@ public final class Recorded {
         "agents record no actor's id while nothing is installed. Install a rule, or a `show`");
     List<Pattern> unwatched = new ArrayList<>();
     for (Pattern pattern : rule.patterns()) {
-      Optional<Since> watched = watched(pattern);
+      Optional<Since> watched = watched(pattern, needs);
       addEvent(pattern, watched, needs);
       pattern.fields().forEach(field -> addField(pattern, field.path(), watched, file, needs));
       if (ALWAYS.contains(pattern.kind())
@@ -115,10 +122,7 @@ public final class Recorded {
         unwatched.add(pattern);
       }
     }
-    Stream.concat(
-            rule.patterns().stream().flatMap(it -> Stream.ofNullable(it.actor().kind())),
-            rule.clauses().stream().flatMap(Clause::passedKinds))
-        .distinct()
+    rule.kinds()
         .forEach(kind -> addKind(kind, file, needs));
     if (!declarations.isEmpty()) {
       needs.add(
@@ -134,7 +138,12 @@ public final class Recorded {
 
   private static final class Needs {
     final Set<String> lacks = new LinkedHashSet<>();
+    final boolean catalogIsWhole;
     Since since = Since.EVER;
+
+    Needs(boolean catalogIsWhole) {
+      this.catalogIsWhole = catalogIsWhole;
+    }
 
     void add(Optional<Since> met, String otherwise) {
       met.ifPresentOrElse(it -> since = since.and(it), () -> lacks.add(otherwise));
@@ -168,7 +177,7 @@ public final class Recorded {
     Predicate<Pattern> readsIt =
         it ->
             it.fields().stream().anyMatch(field -> field.path().equals(path))
-                && hasAllClasses(it, pattern);
+                && hasAllClasses(it, pattern, needs);
     Optional<Since> byRule = watched.flatMap(event -> watching(readsIt).map(event::and));
     Optional<Since> shown = declarations.since(it -> it.shown().contains(path));
     if (watched.isPresent() || ALWAYS.contains(pattern.kind())) {
@@ -206,10 +215,10 @@ public final class Recorded {
   }
 
   /** Since when each event that fits a pattern has been one that an installed rule names. */
-  private Optional<Since> watched(Pattern pattern) {
+  private Optional<Since> watched(Pattern pattern, Needs needs) {
+    Optional<Since> byCatalog = needs.catalogIsWhole ? watchedByCatalog(pattern) : Optional.empty();
     return Since.earliest(
-        Stream.concat(
-            watching(it -> includes(it, pattern)).stream(), watchedByCatalog(pattern).stream()));
+        Stream.concat(watching(it -> includes(it, pattern)).stream(), byCatalog.stream()));
   }
 
   /** The catalog has each kind of actor that has had such an event, and with which classes. */
@@ -225,27 +234,25 @@ public final class Recorded {
                     seen.event() == pattern.kind() && (kind == null || kind.equals(seen.kind())))
             .map(seen -> watching(it -> includes(it, seen)))
             .toList();
-    return isCatalogFull() || each.contains(Optional.<Since>empty())
+    return each.contains(Optional.<Since>empty())
         ? Optional.empty()
         : each.stream().flatMap(Optional::stream).reduce(Since::and);
   }
 
-  private boolean hasAllClasses(Pattern watch, Pattern pattern) {
+  private boolean hasAllClasses(Pattern watch, Pattern pattern, Needs needs) {
     String type = watch.type();
     return type != null
         && (type.equals(pattern.type())
-            || (!isCatalogFull()
+            || (needs.catalogIsWhole
                 && ofType(pattern).findAny().isPresent()
                 && ofType(pattern).allMatch(seen -> seen.isA(type))));
   }
 
-  private boolean isCatalogFull() {
-    return installed.catalog().size() >= Sighting.COUNT_MAX;
-  }
+  
 
   private Stream<Sighting> ofType(Pattern pattern) {
     String type = pattern.type();
-    return type == null ? Stream.empty() : installed.catalog().stream().filter(it -> it.isA(type));
+    return type == null ? Stream.empty() : catalog.stream().filter(it -> it.isA(type));
   }
 
   private Optional<Since> watching(Predicate<Pattern> test) {

@@ -82,17 +82,25 @@ public final class RuleTrial {
   /** Triggers look beyond either end of the window for {@code marginMost} at most. */
   public Tried run(Window asked, long marginMost) {
     long keptFrom = records.keptFrom();
-    long earliest = records.earliest(keptFrom);
+    long kept = records.earliest(keptFrom);
+    // Nothing is left to say what a node that retention has deleted had lost.
+    long earliest = Math.max(kept, keepers.situation().forgottenNodes().lastEnd() + 1);
+    if (earliest > Math.max(kept, asked.from())) {
+      notes.add("Retention has deleted nodes that ran until " + Times.instant(earliest) + ".");
+    }
     Window window = asked.notBefore(earliest);
     Map<String, Tried.OfRule> results = new LinkedHashMap<>();
     List<Fit> fits = new ArrayList<>();
+    boolean isPast = window.to() <= recorded.installed.knownAt() + Timing.RETRY;
     for (Rule rule : file.rules()) {
-      Fit fit = recorded.fit(rule, file);
+      Fit fit = recorded.fit(rule, file, isPast);
       String why =
           !fit.lacks().isEmpty()
               ? String.join("; ", fit.lacks())
               : earliest >= window.to()
-                  ? "no monitor keeps a record of this time"
+                  ? kept >= window.to()
+                      ? "no monitor keeps a record of this time"
+                      : "retention has deleted nodes that ran in this time"
                   : "agents have recorded all that it needs only since "
                       + Times.instant(fit.since().time());
       results.put(rule.name(), Tried.OfRule.unjudged(rule.name(), why));
@@ -111,9 +119,13 @@ public final class RuleTrial {
       }
       to = Math.min(to, Math.max(window.from(), findings.checkedThrough()));
       messages = engine.messages();
+      // The catalog may have lacked the last moments, and those that triggers looked ahead to.
+      recorded.readCatalogAgain();
       for (Fit fit : fits) {
         var judged = new Window(Math.max(window.from(), fit.since().time()), to);
-        results.put(fit.rule().name(), resultOf(fit, names, engine, judged));
+        List<String> lacks = recorded.fit(fit.rule(), file, isPast).lacks();
+        lacks = lacks.isEmpty() ? names.lacks(fit.rule(), file) : lacks;
+        results.put(fit.rule().name(), resultOf(fit, lacks, engine, judged));
       }
     }
     return new Tried(
@@ -140,6 +152,7 @@ public final class RuleTrial {
             needsEveryStep ? RuleTrial::withWiderLosses : it -> it);
     config.executor = helpers;
     config.naming = names;
+    config.doubtsUnheardRaces = true;
     config.reportGetsChain = new ChainQuota(chains);
     config.suspectGetsChain = new ChainQuota(Math.min(chains, SUSPECTS_MOST));
     config.slicesWithTriggers =
@@ -166,12 +179,11 @@ public final class RuleTrial {
         break;
       }
       pieces.lend(stretch, engine);
-      engine.outages(situation.outages());
-      engine.forgotten(situation.forgottenNodes());
+      List<Outage> unheard = unheardTimes(situation).all();
       for (long slice = stretch.first - 1; slice < stretch.last(); ) {
         slice = Math.min(slice + SLICES_A_TURN, stretch.last());
         long time = Math.max(start, Slices.lastMicro(slice));
-        engine.roster(situation.roster(), time);
+        engine.follow(situation, unheard, time);
         do {
           keepers.awaitTurn();
           findings.add(engine.advance(), time);
@@ -185,7 +197,8 @@ public final class RuleTrial {
       pieces.forgetBefore(
           Slices.of(findings.checkedThrough() - 4 * config.searchMicros - 6 * Timing.PROMISE));
     }
-    addOutages(situation.outages(), fits);
+    List<String> rules = fits.stream().map(it -> it.rule().name()).toList();
+    unheardTimes(keepers.situation()).gaps(rules).forEach(findings::add);
     findings.finish();
     return engine;
   }
@@ -238,24 +251,8 @@ public final class RuleTrial {
                 .toList());
   }
 
-  /** In a cluster the ledger states these gaps, and not the engine. */
-  private void addOutages(List<Outage> outages, List<Fit> fits) {
-    List<String> rules = fits.stream().map(it -> it.rule().name()).toList();
-    for (Outage outage : outages.stream().filter(it -> !it.endsPeer()).toList()) {
-      String reason = "a JVM may have run and ended while no monitor heard it";
-      findings.add(
-          new Gap(
-                  outage.gapId(),
-                  rules,
-                  Times.instant(outage.from()),
-                  Times.instant(outage.to()),
-                  reason,
-                  null,
-                  null,
-                  null,
-                  List.of())
-              .causedBy(Cause.OUTAGE));
-    }
+  private UnheardTimes unheardTimes(Situation situation) {
+    return new UnheardTimes(situation.outages(), recorded.installed.testimony().unheardJvms());
   }
 
   private static long openOf(String rule, Engine engine) {
@@ -265,9 +262,8 @@ public final class RuleTrial {
             .sum();
   }
 
-  private Tried.OfRule resultOf(Fit fit, TriedNames names, Engine engine, Window judged) {
+  private Tried.OfRule resultOf(Fit fit, List<String> lacks, Engine engine, Window judged) {
     String rule = fit.rule().name();
-    List<String> lacks = names.lacks(fit.rule(), file);
     if (judged.micros() <= 0 || engine.messages() == 0) {
       return Tried.OfRule.unjudged(rule, "no message of this time is recorded");
     } else if (!lacks.isEmpty()) {

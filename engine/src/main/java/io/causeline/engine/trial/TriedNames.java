@@ -34,8 +34,9 @@ final class TriedNames implements Naming {
   private final Set<String> types = new TreeSet<>();
   private final Set<String> kinds = new TreeSet<>();
   private final List<Pattern> unwatched;
-  private final Map<String, List<Sighting>> bySimpleName;
-  private final Set<String> ownClasses;
+  private final Set<String> soughtAgain = ConcurrentHashMap.newKeySet();
+  private volatile Map<String, List<Sighting>> bySimpleName = Map.of();
+  private volatile Set<String> ownClasses = Set.of();
   private final Set<String> met = ConcurrentHashMap.newKeySet();
   private final Set<Pattern> metWithoutKind = ConcurrentHashMap.newKeySet();
 
@@ -46,8 +47,11 @@ final class TriedNames implements Naming {
       Optional.ofNullable(pattern.type()).ifPresent(types::add);
       Optional.ofNullable(pattern.actor().kind()).ifPresent(kinds::add);
     }
-    List<Sighting> messages =
-        recorded.catalog().stream()
+    indexCatalog();
+  }
+
+  private void indexCatalog() {
+    List<Sighting> messages = recorded.catalog().stream()
             .filter(it -> !it.type().isEmpty() && it.event() != EventKind.FAIL)
             .toList();
     bySimpleName =
@@ -125,10 +129,21 @@ final class TriedNames implements Naming {
 
   /** Of several classes with one name, an actor's kind often has had only one. */
   private List<Sighting> classesOf(Role role, Shape shape, EventKind event) {
+    if (!bySimpleName.containsKey(shape.name())) {
+      seekAgain(shape.name());
+    }
     List<Sighting> all = bySimpleName.getOrDefault(shape.name(), List.of());
     List<Sighting> own =
         all.stream().filter(it -> it.event() == event && it.kind().equals(role.kind())).toList();
     return own.isEmpty() || role.provisional() ? all : own;
+  }
+
+  /** The class may have come since the trial began. */
+  private synchronized void seekAgain(String name) {
+    if (soughtAgain.add(name)) {
+      recorded.readCatalogAgain();
+      indexCatalog();
+    }
   }
 
   private Answer fits(String type, Role role, Shape shape, List<Sighting> classes) {
@@ -156,7 +171,7 @@ final class TriedNames implements Naming {
   /** What the records that have been read leave unknown of a rule's names. */
   List<String> lacks(Rule rule, RuleSet file) {
     Set<String> lacks = new LinkedHashSet<>();
-    Set<String> found = recorded.installed.foundNames();
+    Set<String> found = recorded.installed.testimony().foundNames();
     for (Pattern pattern : rule.patterns()) {
       String type = pattern.type();
       if (type != null
@@ -171,13 +186,21 @@ final class TriedNames implements Naming {
                 .formatted(Explanation.pattern(pattern)));
       }
     }
-    Stream.concat(
-            rule.patterns().stream().flatMap(it -> Stream.ofNullable(it.actor().kind())),
-            rule.clauses().stream().flatMap(Clause::passedKinds))
-        .filter(kind -> !met.contains(kind) && !found.contains(kind))
-        .filter(kind -> file.kinds().stream().noneMatch(it -> it.name().equals(kind)))
-        .filter(kind -> recorded.catalog().stream().noneMatch(it -> it.kind().equals(kind)))
-        .forEach(kind -> lacks.add("no agent has seen an actor of the kind " + kind));
+    Map<String, Set<String>> needed = file.capturePlan(1).namesNeeded();
+    for (String kind : rule.kinds()) {
+      if (file.kinds().stream().anyMatch(it -> it.name().equals(kind))) {
+        // One that is declared only by names or paths needs none.
+        Set<String> classes = needed.getOrDefault(kind, Set.of());
+        classes.stream()
+            .filter(name -> !found.contains(name) && !(classes.size() == 1 && met.contains(kind)))
+            .filter(name -> recorded.catalog().stream().noneMatch(it -> it.isOfActorClass(name)))
+            .forEach(name -> lacks.add("no agent has seen an actor of the class " + name));
+      } else if (!met.contains(kind)
+          && !found.contains(kind)
+          && recorded.catalog().stream().noneMatch(it -> it.kind().equals(kind))) {
+        lacks.add("no agent has seen an actor of the kind " + kind);
+      }
+    }
     return List.copyOf(lacks);
   }
 }

@@ -1,5 +1,7 @@
 package io.causeline.engine.chain;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.report.Event;
@@ -25,6 +27,21 @@ class SummaryTest {
         .endsWith("no Confirm followed within 30s");
     assertThat(Summary.of(release, clause, confirm, true, true))
         .endsWith("no Confirm followed within 5 steps");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "any sends Pay unless any sends Close between | no Pay before it within 5s, other than with Close between",
+        "2 distinct v of any sends Pay(by: v) | fewer than 2 distinct values in Pay before it within 5s"
+      })
+  void itDeniesNoEventThatOnlyDidNotCount(String target, String words) throws Exception {
+    String rule = "rule r { when any sends Release must be preceded by " + target + " within 5s }";
+    Clause clause = RuleCompiler.compile("f", rule).rules().get(0).clauses().get(0);
+
+    assertThat(Summary.of(send("Release"), clause, List.of(send("Pay")), false, true))
+        .endsWith(words);
   }
 
   private static Event send(String message) throws Exception {

@@ -140,6 +140,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> noteRefusedAgent(String reason) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Void> standInFor(List<Integer> ids, long from) {
     throw new UnsupportedOperationException();
   }

@@ -74,6 +74,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.ExpectNode.class),
   @JsonSubTypes.Type(Command.TakeBackNode.class),
   @JsonSubTypes.Type(Command.StandInFor.class),
+  @JsonSubTypes.Type(Command.NoteRefusedAgent.class),
   @JsonSubTypes.Type(Command.PeerGone.class),
   @JsonSubTypes.Type(Command.NotePeers.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
@@ -164,6 +165,9 @@ public sealed interface Command {
 
   /** As {@link Ledger#takeBackNode}. */
   record TakeBackNode(int id, String run, String name) implements Command {}
+
+  /** As {@link Ledger#noteRefusedAgent}. */
+  record NoteRefusedAgent(String reason) implements Command {}
 
   /** As {@link Ledger#standInFor}. */
   record StandInFor(List<Integer> ids, long from) implements Command {}

@@ -80,6 +80,26 @@ public final class OldEntries {
     return entryFormat >= 7;
   }
 
+  /** Earlier ones did not store which version of all rules a set's text made. */
+  public static boolean datesTexts(int format) {
+    return format >= 14;
+  }
+
+  /** Earlier ones forgot since when a node that is declared gone had been silent. */
+  public static boolean keepsStartOfLastSilence(int format) {
+    return format >= 14;
+  }
+
+  /** Earlier ones listed a suspect under each gap that was stated with it. */
+  public static boolean listsSuspectsOnce(int format) {
+    return format >= 14;
+  }
+
+  /** Earlier ones kept four outages, and no time of a peer. */
+  public static boolean keepsUnheardTimes(int format) {
+    return format >= 14;
+  }
+
   /** Whether marks, and what webhooks are owed, follow an edit of the rules or a mute. */
   public static boolean keepsAlertsThroughEdits(int entryFormat) {
     return entryFormat >= 7;

@@ -344,6 +344,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> noteRefusedAgent(String reason) {
+    return write(new Command.NoteRefusedAgent(reason));
+  }
+
+  @Override
   public CompletableFuture<Void> standInFor(List<Integer> ids, long from) {
     return write(new Command.StandInFor(ids, from));
   }

@@ -244,7 +244,7 @@ public final class GapWriter {
     StoredGap stored = writing.get(Layout.gap(gap), StoredGap.class);
     List<String> gaps = new ArrayList<>(writing.texts(Layout.gapsOf(suspect.id())));
     if (stored == null
-        || gaps.contains(gap)
+        || (OldEntries.listsSuspectsOnce(head.entryFormat) ? !gaps.isEmpty() : gaps.contains(gap))
         || writing.has(Layout.cleared(suspect.id()))
         || writing.has(Layout.report(suspect.id()))
         || mayBeDeleted(suspect)) {

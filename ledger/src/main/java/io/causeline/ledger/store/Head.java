@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.UnheardJvms;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -60,6 +61,8 @@ public final class Head implements Cloneable {
   boolean listsPeers;
 
   List<Outage> outages = List.of();
+
+  UnheardJvms unheardJvms = UnheardJvms.NONE;
 
   AgentNotes agentNotes = AgentNotes.NONE;
   Position applied = Position.NONE;
@@ -281,6 +284,7 @@ public final class Head implements Cloneable {
         nodesWithPeers,
         unorderedReaches,
         outages,
+        unheardJvms,
         founding,
         skipped,
         agentNotes,

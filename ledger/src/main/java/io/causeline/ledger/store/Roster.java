@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RefusedException;
@@ -94,7 +95,11 @@ public final class Roster {
     }
     NodeState old = node.state();
     if (old.status() != Status.EXITED && old.status() != Status.GONE) {
-      long lateSince = status == Status.GONE ? old.lateSince() : 0;
+      long unheard =
+          OldEntries.keepsStartOfLastSilence(head.entryFormat)
+              ? old.unheardSince()
+              : old.lateSince();
+      long lateSince = status == Status.GONE ? unheard : 0;
       NodeState next =
           new NodeState(
               id,

@@ -37,11 +37,7 @@ final class StandIns {
       // It has no records to wait for, and a container that keeps crashing must not stay silent.
       state.roster.setStatus(id, NodeState.Status.GONE, head.time, head, writing);
     }
-    List<String> rules =
-        state.rules.current().rules().stream()
-            .filter(StoredRules.Installed::on)
-            .map(StoredRules.Installed::name)
-            .toList();
+    List<String> rules = UnheardTime.rulesThatAreOn(state);
     if (!rules.isEmpty()) {
       Gap gap =
           new Gap(

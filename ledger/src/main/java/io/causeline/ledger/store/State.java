@@ -226,6 +226,8 @@ public final class State {
       roster.takeBack(node, head, writing);
     } else if (command instanceof Command.StandInFor nodes) {
       nodes.ids().forEach(id -> roster.standIn(id, nodes.from(), head, writing));
+    } else if (command instanceof Command.NoteRefusedAgent refused) {
+      UnheardTime.noteRefusedAgent(refused.reason(), this, writing);
     } else if (command instanceof Command.ExpectNode wish) {
       StandIns.expect(wish, this, writing);
     } else if (command instanceof Command.SetNodeStatus change) {
@@ -360,8 +362,9 @@ public final class State {
               if (!text.equals(rules.current().textOf(set))) {
                 int version = nextVersionOf(set, writing);
                 List<String> names = next.current().rulesOf(set);
-                SetHistory.add(
-                    writing, set, new SetVersion(version, Times.instant(head.time), names, text));
+                var made = new SetVersion(version, Times.instant(head.time), names, text);
+                boolean dates = OldEntries.datesTexts(head.entryFormat);
+                SetHistory.add(writing, set, dates ? made.thatMade(next.current().version()) : made);
               }
             });
     UnorderedReaches.follow(edit.rules(), rules.current(), next.current(), head);

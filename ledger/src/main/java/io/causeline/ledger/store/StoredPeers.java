@@ -90,6 +90,7 @@ record StoredPeers(State ledger, Database.Writing writing) implements PeerBook.E
 
   @Override
   public void store(String name, @Nullable KnownPeer peer) {
+    UnheardTime.followPeers(ledger);
     if (peer == null) {
       writing.delete(Layout.PEERS + digest(name));
     } else {

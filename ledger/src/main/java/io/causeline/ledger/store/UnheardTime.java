@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.UnheardJvms;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.StoredRules;
@@ -61,11 +62,7 @@ final class UnheardTime {
       // Disks that were all rolled back look the same, and readers may hold the lost positions.
       head.sequence = Math.max(head.sequence, entry.time());
     }
-    List<String> rules =
-        state.rules.current().rules().stream()
-            .filter(StoredRules.Installed::on)
-            .map(StoredRules.Installed::name)
-            .toList();
+    List<String> rules = rulesThatAreOn(state);
     if (!rules.isEmpty()) {
       Gap gap =
           new Gap(
@@ -122,8 +119,48 @@ final class UnheardTime {
   }
 
   private static void keep(Outage outage, Head head) {
+    List<Outage> all = outage.before(head.outages);
     head.outages =
-        Stream.concat(Stream.of(outage), head.outages.stream()).limit(Outage.KEPT).toList();
+        OldEntries.keepsUnheardTimes(head.entryFormat)
+            ? all
+            : all.stream().limit(Outage.KEPT_ONCE).toList();
+  }
+
+  static void followPeers(State state) {
+    Head head = state.head;
+    if (OldEntries.keepsUnheardTimes(head.entryFormat)) {
+      head.unheardJvms =
+          head.unheardJvms.withUnwatchedPeers(state.peers.unwatchedSince(), head.time);
+    }
+  }
+
+  /** Such an agent never becomes a node. Its gap grows for as long as it calls any monitor. */
+  static void noteRefusedAgent(String reason, State state, Database.Writing writing) {
+    Head head = state.head;
+    head.unheardJvms = head.unheardJvms.withRefusalAt(head.time);
+    Outage time = head.unheardJvms.refused().get(0);
+    List<String> rules = rulesThatAreOn(state);
+    if (!rules.isEmpty()) {
+      Gap gap =
+          new Gap(
+              UnheardJvms.gapIdOf(time),
+              rules,
+              Times.instant(time.from()),
+              Times.instant(time.to()),
+              "a JVM is not monitored: " + reason,
+              null,
+              null,
+              null,
+              List.of());
+      new GapWriter(head, writing).add(gap.causedBy(Cause.CANNOT_RECORD));
+    }
+  }
+
+  static List<String> rulesThatAreOn(State state) {
+    return state.rules.current().rules().stream()
+        .filter(StoredRules.Installed::on)
+        .map(StoredRules.Installed::name)
+        .toList();
   }
 
   /**

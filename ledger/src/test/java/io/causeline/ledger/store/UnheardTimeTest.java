@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.Outage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Codec;
@@ -88,6 +89,32 @@ class UnheardTimeTest {
     }
     assertOneGapOver(START, START + 7 * SECOND, true);
     assertThat(view().storage().outages()).hasSize(1);
+  }
+
+  @Test
+  void noOutageIsForgottenHoweverManyFollow() {
+    for (int outage = 0; outage <= 100; outage++) {
+      apply(START + outage * 60 * SECOND, progress(START));
+    }
+
+    List<Outage> kept = view().unheardTimes();
+    assertThat(kept).hasSizeLessThanOrEqualTo(2 * Outage.KEPT);
+    for (int outage = 0; outage < 100; outage++) {
+      long at = START + (outage * 60L + 30) * SECOND;
+      assertThat(kept).anyMatch(it -> it.overlaps(at, at));
+    }
+  }
+
+  @Test
+  void anAgentThatManyMonitorsRefuseIsOneGapAndOneUnheardTime() {
+    for (int second = 0; second <= 8; second += 2) {
+      apply(START + second * SECOND, new Command.NoteRefusedAgent("it is old"));
+    }
+
+    assertThat(view().unheardTimes())
+        .singleElement()
+.matches(it -> it.from() < START - 4 * SECOND && it.to() == START + 13 * SECOND);
+    assertThat(gaps()).hasSize(1);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.causeline.monitor.leader;
 
+import java.util.stream.Stream;
+import io.causeline.report.UnheardJvms;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.engine.gap.UnseenRun;
@@ -22,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * Flags the triggers on both sides of an outage that a JVM which ran only in it may have settled,
- * by a race or by a history's end. So it does after a peer with no agent is gone. The ledger flags
+ * by a race or by a history's end. So it does around a refused agent, and after a peer with no agent is gone. The ledger flags
  * those times themselves, but does not know the rules' windows.
  */
 public final class UnheardRaces {
@@ -36,9 +38,9 @@ public final class UnheardRaces {
 
   /** Call it only while this monitor leads. */
   public void flag(View view, RuleEdition rules) {
-    boolean due = !flagged.equals(view.storage().outages()) || write.isCompletedExceptionally();
+    boolean due = !flagged.equals(latest(view)) || write.isCompletedExceptionally();
     if (due && rules.version() == view.rules().version()) {
-      flagged = view.storage().outages();
+      flagged = latest(view);
       List<Gap> gaps = gaps(view, rules);
       write = gaps.isEmpty() ? CompletableFuture.completedFuture(null) : ledger.flag(gaps);
     }
@@ -47,14 +49,15 @@ public final class UnheardRaces {
   /** Each leader states them anew, which changes nothing, unless retention has deleted them. */
   static List<Gap> gaps(View view, RuleEdition rules) {
     List<Gap> gaps = new ArrayList<>();
-    for (Outage outage : view.storage().outages()) {
+    for (Outage outage : latest(view)) {
+      boolean isRefusal = view.storage().unheardJvms().refused().contains(outage);
       var run = new UnseenRun(outage.from(), outage.to());
       BiConsumer<String, Optional<UnseenRun.Triggers>> add =
           (rule, decided) ->
               decided
                   .filter(triggers -> triggers.to() > view.storage().deletedThrough())
                   .filter(triggers -> !outage.endsPeer() || triggers.to() > outage.to())
-                  .ifPresent(triggers -> gaps.add(gap(outage, rule, triggers)));
+                  .ifPresent(triggers -> gaps.add(gap(outage, isRefusal, rule, triggers)));
       for (InstalledRule rule : rules.rules()) {
         String name = rule.rule().name();
         add.accept(name, run.couldDecide(rule, openSince(name, view)));
@@ -70,22 +73,36 @@ public final class UnheardRaces {
     return gaps;
   }
 
-  private static Gap gap(Outage outage, String rule, UnseenRun.Triggers triggers) {
+  /** The older ones have been flagged, and may since have been joined. */
+  private static List<Outage> latest(View view) {
+    return Stream.of(view.storage().outages(), view.storage().unheardJvms().refused())
+        .flatMap(all -> all.stream().limit(Outage.KEPT))
+        .toList();
+  }
+
+  private static Gap gap(
+      Outage outage, boolean isRefusal, String rule, UnseenRun.Triggers triggers) {
+    String who =
+        isRefusal ? "whose agent was refused" : "that ran unheard while the monitors were down";
     Gap gap =
         new Gap(
-                "unheard-" + outage.from() + "-" + UUID.nameUUIDFromBytes(rule.getBytes(UTF_8)),
-                List.of(rule),
-                Times.instant(outage.endsPeer() ? outage.from() : triggers.from()),
-                Times.instant(triggers.to()),
-                outage.endsPeer()
-                    ? "a peer with no agent, which has since stopped, may have raced with these"
-                    : "a JVM that ran unheard while the monitors were down may have settled these",
-                null,
-                null,
-                null,
-                List.of())
-            .causedBy(outage.endsPeer() ? Cause.PEER_WITHOUT_AGENT : Cause.OUTAGE);
-    return outage.endsPeer() ? gap : gap.partOf(outage.gapId());
+            "unheard-" + outage.from() + "-" + UUID.nameUUIDFromBytes(rule.getBytes(UTF_8)),
+            List.of(rule),
+            Times.instant(outage.endsPeer() ? outage.from() : triggers.from()),
+            Times.instant(triggers.to()),
+            outage.endsPeer()
+                ? "a peer with no agent, which has since stopped, may have raced with these"
+                : "a JVM " + who + " may have settled these",
+            null,
+            null,
+            null,
+            List.of());
+    if (outage.endsPeer()) {
+      return gap.causedBy(Cause.PEER_WITHOUT_AGENT);
+    }
+    return isRefusal
+        ? gap.causedBy(Cause.CANNOT_RECORD).partOf(UnheardJvms.gapIdOf(outage))
+        : gap.causedBy(Cause.OUTAGE).partOf(outage.gapId());
   }
 
   private static long openSince(String rule, View view) {

@@ -1,5 +1,8 @@
 package io.causeline.monitor.study;
 
+import io.causeline.wire.Sighting;
+import io.causeline.engine.trial.Testimony;
+import io.causeline.report.UnheardJvms;
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.trial.Installed;
@@ -29,7 +32,8 @@ final class InstalledReader {
       for (int at = 0; at < versions.size(); at++) {
         long appliedAt = Times.micros(versions.get(at).appliedAt());
         if (at + 1 == versions.size() || Times.micros(versions.get(at + 1).appliedAt()) > from) {
-          texts.add(new Installed.Text(set, appliedAt, textOf(stored, set, versions.get(at))));
+          String text = textOf(stored, set, versions.get(at));
+          texts.add(new Installed.Text(set, appliedAt, text, versions.get(at).rulesVersion()));
           knownFrom =
               at == 0 && versions.size() == SetHistory.KEPT
                   ? Math.max(knownFrom, appliedAt)
@@ -47,8 +51,24 @@ final class InstalledReader {
         situation.rosterTime(),
         texts,
         knownFrom,
-        stored.catalog().stream().filter(it -> !it.tellsOfNoEvent()).toList(),
-        Set.copyOf(view.storage().agentNotes().foundNames()));
+        new OfLedger(ledger));
+  }
+
+  private record OfLedger(Ledger ledger) implements Testimony {
+    @Override
+    public List<Sighting> catalog() {
+      return ledger.archive().catalog().stream().filter(it -> !it.tellsOfNoEvent()).toList();
+    }
+
+    @Override
+    public Set<String> foundNames() {
+      return Set.copyOf(ledger.view().storage().agentNotes().foundNames());
+    }
+
+    @Override
+    public UnheardJvms unheardJvms() {
+      return ledger.view().storage().unheardJvms();
+    }
   }
 
   private static String textOf(StoredFindings stored, String set, SetVersion version) {

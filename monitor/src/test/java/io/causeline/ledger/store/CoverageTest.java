@@ -1,5 +1,8 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.Report;
+import io.causeline.ledger.Samples;
+import io.causeline.report.coverage.LeftTriggers;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -139,22 +142,39 @@ class CoverageTest {
   }
 
   @Test
+  void aSuspectIsListedUnderOneGap() {
+    List<Report> suspect = List.of(Samples.report(1));
+    submit(
+        List.of(keyed("one", 2, 4).withSuspects(suspect), keyed("two", 2, 4).withSuspects(suspect)),
+        Map.of(),
+        Map.of());
+
+    assertThat(store.archive().briefGapsAfter(0, 10).stream().map(it -> it.value().suspects()))
+        .containsOnlyOnce(1);
+  }
+
+  @Test
   void anIncidentCountsEachTriggerOnce() {
     var incident = new Incident(SILENCE.id(), List.of(SILENCE, KEYED.partOf(SILENCE.id())));
     left = Map.of(2L, 1L, 4L, 2L, 5L, 100L);
     cover(judged());
-    assertThat(store.archive().leftTriggers().in(incident)).isEmpty();
+    assertThat(store.archive().leftTriggers().in(incident, List.of(incident))).isEmpty();
 
     List<Integer> all = IntStream.range(0, Keys.PARTITIONS).boxed().toList();
     submit(
         List.of(),
         all.stream().collect(toMap(it -> it, it -> now * SECOND)),
         all.stream().collect(toMap(it -> it, it -> judged())));
-    assertThat(store.archive().leftTriggers().in(incident)).hasValue(3L * Keys.PARTITIONS);
+    assertThat(store.archive().leftTriggers().in(incident, List.of(incident))).hasValue(new LeftTriggers.Count(3L * Keys.PARTITIONS, false));
+
+    var pause = new Incident("pause", List.of(gap("pause", Cause.NODE_SILENT, 1, 4, List.of("a"), null)));
+    assertThat(store.archive().leftTriggers().in(pause, List.of(incident, pause)))
+        .as("those are the other incident's")
+        .hasValue(new LeftTriggers.Count(0, false));
 
     roughThrough = 2 * SECOND;
     cover(judged());
-    assertThat(store.archive().leftTriggers().in(incident)).isEmpty();
+    assertThat(store.archive().leftTriggers().in(incident, List.of(incident))).isEmpty();
   }
 
   @Test

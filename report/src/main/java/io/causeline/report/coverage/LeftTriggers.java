@@ -1,5 +1,12 @@
 package io.causeline.report.coverage;
 
+import java.util.ArrayList;
+import io.causeline.report.Cause;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import io.causeline.report.Judged;
@@ -23,6 +30,8 @@ import java.util.TreeMap;
  * @param rules by name
  */
 public record LeftTriggers(Instant through, Map<String, OfRule> rules) {
+  private static final int KEY_RANGES = 60;
+
   public static final LeftTriggers UNKNOWN = new LeftTriggers(Instant.EPOCH, Map.of());
 
   /**
@@ -59,31 +68,66 @@ public record LeftTriggers(Instant through, Map<String, OfRule> rules) {
     return new LeftTriggers(Times.instant(through), rules);
   }
 
+  /** {@code isShared} says that some of them may be another incident's. */
+  public record Count(long triggers, boolean isShared) {}
+
+  private record Cell(String rule, long second) {}
+
   /**
-   * Those of an incident's rules in the seconds that it touches, and for an open one, so far. Empty
-   * if not all of that time has been counted.
+   * Those that an incident has left, and for an open one, so far. Empty if not all of its time has
+   * been counted.
    */
-  public OptionalLong in(Incident incident) {
-    Map<String, Set<Long>> counted = new HashMap<>();
-    long left = 0;
+  public Optional<Count> in(Incident incident, List<Incident> all) {
+    if (!incident.shownParts().stream().allMatch(part -> isCounted(part, incident.isOpen()))) {
+      return Optional.empty();
+    }
+    Set<Cell> own = cellsOf(incident).collect(Collectors.toSet());
+    long left =
+        own.stream()
+            .mapToLong(it -> countsOf(it.rule).getOrDefault(it.second, 0L))
+            .sum();
+    boolean isShared =
+        left > 0
+            && all.stream()
+                .filter(other -> !other.id().equals(incident.id()))
+                .flatMap(this::cellsOf)
+                .anyMatch(own::contains);
+    return Optional.of(new Count(left, isShared));
+  }
+
+  private boolean isCounted(Gap part, boolean isOpen) {
+    return (isOpen || (part.to() != null && part.to().isBefore(through)))
+        && part.rules().stream()
+            .map(rules::get)
+            .allMatch(rule -> rule != null && part.from().isAfter(rule.after));
+  }
+
+  private NavigableMap<Long, Long> countsOf(String rule) {
+    OfRule own = rules.get(rule);
+    return own == null ? Collections.emptyNavigableMap() : own.bySecond;
+  }
+
+  /** Each trigger that was seen and left is named by a part of the incident that left it. */
+  private Stream<Cell> cellsOf(Incident incident) {
+    List<Cell> cells = new ArrayList<>();
     for (Gap part : incident.shownParts()) {
-      Instant to = part.to() == null ? through : part.to();
-      if (!incident.isOpen() && !to.isBefore(through)) {
-        return OptionalLong.empty();
-      }
-      for (String name : part.rules()) {
-        OfRule rule = rules.get(name);
-        if (rule == null || !part.from().isAfter(rule.after)) {
-          return OptionalLong.empty();
-        }
-        Set<Long> seconds = counted.computeIfAbsent(name, none -> new HashSet<>());
-        for (var count : rule.bySecond.tailMap(part.from().getEpochSecond()).entrySet()) {
-          if (count.getKey() <= to.getEpochSecond() && seconds.add(count.getKey())) {
-            left += count.getValue();
-          }
+      if (namesTriggers(part)) {
+        long from = part.from().getEpochSecond();
+        long to = Math.max(from, (part.to() == null ? through : part.to()).getEpochSecond());
+        for (String rule : part.rules()) {
+          countsOf(rule)
+              .subMap(from, true, to, true)
+              .forEach((second, left) -> cells.add(new Cell(rule, second)));
         }
       }
     }
-    return OptionalLong.of(left);
+    return cells.stream();
+  }
+
+  private static boolean namesTriggers(Gap part) {
+    int ranges = part.keyRanges() == null ? KEY_RANGES : part.keyRanges().size();
+    return (part.keys() != null || part.keyRanges() != null)
+        && part.cause() != Cause.BEHIND
+        && part.checkedLate().values().stream().filter(left -> left == 0).count() < ranges;
   }
 }

@@ -176,7 +176,7 @@ class OutlineTest {
     assertThat(outline(retry).rows())
         .filteredOn(row -> row.note() != null)
         .extracting(row -> row.event() + " " + row.note())
-        .containsExactly(retry + " sent again after 6.0 ms, not on an answer");
+        .containsExactly(retry + " 6.0 ms after one with the same recorded fields, not on its answer");
   }
 
   private String at(String line, String id) {

@@ -39,9 +39,16 @@ public final class Output {
 
   /** Counts a trigger as held after all, since an earlier pass found that. */
   public void keepHeld(Undecided earlier) {
-    counts.decideUnchecked(earlier.settledAt, earlier.check, Counts.Kind.HELD);
-    Unchecked trigger = earlier.trigger;
-    left.add(trigger.rule(), trigger.clock(), -1);
+    decideUnchecked(earlier.check, earlier.trigger.clock(), earlier.settledAt, Counts.Kind.HELD);
+  }
+
+  /** Gives a trigger that was unchecked its verdict, in both the counts and the times. */
+  public void decideUnchecked(Check check, long clock, long settledAt, Counts.Kind verdict) {
+    counts.decideUnchecked(settledAt, check, verdict);
+    // One report leaves a trigger's other pairs, or other sets of values, unchecked.
+    if (verdict == Counts.Kind.HELD || check.hasOneViolation()) {
+      left.remove(check.rule.name(), clock);
+    }
   }
 
   /** Joins a stretch to an earlier one for the same rules and cause. */

@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.budget;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,11 +21,11 @@ public final class ChainRoom {
     takenByCheck.clear();
   }
 
-  boolean admits(int check) {
+  public boolean admits(int check) {
     return left.get() > 0 || takenByCheck.getOrDefault(check, 0L) < ASSURED_BYTES;
   }
 
-  void take(int check, long bytes) {
+  public void take(int check, long bytes) {
     left.addAndGet(-bytes);
     takenByCheck.merge(check, bytes, Long::sum);
   }

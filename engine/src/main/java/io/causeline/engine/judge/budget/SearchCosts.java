@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.budget;
 
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -7,11 +7,11 @@ public final class SearchCosts {
   private final AtomicLong micros = new AtomicLong();
   private final AtomicLong questions = new AtomicLong();
 
-  void addMicros(long more) {
+  public void addMicros(long more) {
     micros.addAndGet(more);
   }
 
-  void addQuestions(long more) {
+  public void addQuestions(long more) {
     questions.addAndGet(more);
   }
 

@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.budget;
 
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,7 +12,7 @@ public final class SearchRoom {
   private final long bytesMax;
   private final AtomicLong left = new AtomicLong(Long.MAX_VALUE);
 
-  SearchRoom(long bytesMax) {
+  public SearchRoom(long bytesMax) {
     this.bytesMax = bytesMax;
   }
 
@@ -21,17 +21,17 @@ public final class SearchRoom {
   }
 
   /** Whether a key that expects to take so much must judge no further trigger. */
-  boolean isFull(long expectedBytes, boolean hasWaited) {
+  public boolean isFull(long expectedBytes, boolean hasWaited) {
     // The searches that a key begins need room to grow.
     return hasWaited ? expectedBytes / 2 > bytesMax : expectedBytes > bytesMax / 2;
   }
 
   /** Whether other keys have left it no room for further searches. */
-  boolean isCrowded(long takenInTurn) {
+  public boolean isCrowded(long takenInTurn) {
     return takenInTurn > ASSURED_BYTES && left.get() <= 0;
   }
 
-  void take(long bytes) {
+  public void take(long bytes) {
     if (bytes > 0) {
       left.addAndGet(-bytes);
     }

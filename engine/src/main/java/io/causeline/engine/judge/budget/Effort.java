@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.budget;
 
 import io.causeline.engine.host.Timing;
 import java.util.function.LongSupplier;
@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * <p>Work is counted in events looked at, and includes what questions cost other monitors. Time is
  * measured too, since the same work takes a hundred times as long on a cold or starved monitor.
  */
-final class Effort {
+public final class Effort {
   /** The costly clauses divide this, which is about a tenth of a core. None gets over half. */
   private static final long WORK_PER_SECOND = 1_000_000;
 
@@ -91,17 +91,17 @@ final class Effort {
   private double lateRounds;
   private boolean isShortOfTime;
 
-  Effort(LongSupplier stopwatch, SearchCosts costs) {
+  public Effort(LongSupplier stopwatch, SearchCosts costs) {
     this.costs = costs;
     this.stopwatch = stopwatch;
   }
 
   /** The time to give to {@link #spend}. */
-  long begin() {
+  public long begin() {
     return stopwatch.getAsLong();
   }
 
-  void spend(long amount, long begunAt, boolean hasWaited) {
+  public void spend(long amount, long begunAt, boolean hasWaited) {
     work += amount;
     if (hasWaited || amount > WORK_PER_TRIGGER) {
       long taken = Math.min(CALL_MICROS_MAX, stopwatch.getAsLong() - begunAt);
@@ -110,65 +110,65 @@ final class Effort {
     }
   }
 
-  void addTrigger() {
+  public void addTrigger() {
     earned += WORK_PER_TRIGGER;
   }
 
   /** For triggers that took the short path, which costs next to nothing. */
-  void addQuickTriggers(int count) {
+  public void addQuickTriggers(int count) {
     earned += count * WORK_PER_TRIGGER;
     work += count;
   }
 
-  void addChain() {
+  public void addChain() {
     earned += WORK_PER_CHAIN;
     chains++;
   }
 
-  boolean isCostly() {
+  public boolean isCostly() {
     return work > workShare(PART_THAT_COUNTS);
   }
 
-  boolean mayGiveWay() {
+  public boolean mayGiveWay() {
     return isShortOfTime;
   }
 
   /** Whether it must do without searches. The triggers that need none are still judged. */
-  boolean mustNotAsk() {
+  public boolean mustNotAsk() {
     return isShortOfTime && isOver(1);
   }
 
   /**
    * Whether it must give up a search that holds a key back at this time, however little it asks.
    */
-  boolean mustNotWait(long heldAt) {
+  public boolean mustNotWait(long heldAt) {
     return isShortOfTime && isSuspected() && reviewedAt - heldAt > 2 * Timing.GIVING_WAY;
   }
 
   /** Notes that a search, which holds a key back at this time, needs yet another round. */
-  void waitsOn(long heldAt) {
+  public void waitsOn(long heldAt) {
     rounds++;
     lateRounds += reviewedAt - heldAt > LAG_MAX - Timing.QUICK_RETRY ? 1 : 0;
   }
 
-  boolean hasWaitedLong() {
+  public boolean hasWaitedLong() {
     return lateRounds > Math.max(1, PART_OF_LATE_ROUNDS * rounds);
   }
 
   /** Whether its triggers must not even be looked at. */
-  boolean mustNotJudge() {
+  public boolean mustNotJudge() {
     return isShortOfTime
         ? isOver(2)
         : reviewedAt > 0 && work > 2 * workShare(sharers) + WORK_PER_TURN_MAX;
   }
 
   /** Whether triggers that were put off would only make the monitor late again. */
-  boolean mustNotRetry() {
+  public boolean mustNotRetry() {
     return isSuspected() && work > workShare(sharers);
   }
 
   /** In place of {@link #review}, while no other rule would gain. It is then checked late. */
-  void exempt() {
+  public void exempt() {
     reviewedAt = 0;
     suspectedUntil = 0;
     isShortOfTime = false;
@@ -183,7 +183,7 @@ final class Effort {
    * @param busyCores how many cores all judging has lately taken
    * @param isSurge whether a burst or a takeover would make the monitor late without this clause
    */
-  void review(long now, long judged, long covered, int costly, double busyCores, boolean isSurge) {
+  public void review(long now, long judged, long covered, int costly, double busyCores, boolean isSurge) {
     double ofOthers = busyCores - (double) micros / REMEMBERED_MICROS;
     threads = Math.max(1, ofOthers / BUSY_CORES_A_SHARE);
     boolean gaveWay = mustNotAsk() || mustNotJudge();

@@ -1,4 +1,4 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.budget;
 
 import io.causeline.engine.host.Timing;
 import java.util.concurrent.atomic.AtomicLong;
@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * What the triggers that read many elements may take of one monitor's turn, whatever their clauses.
  * Each may be within its own budget while together they would stall the monitor. Threads share it.
  */
-final class ElementWork {
+public final class ElementWork {
   private static final long PER_TURN = TriggerBudget.WORK_MAX * 5 / 4;
 
   /** While the monitor is late they get this, which is about a third of a core. */
@@ -18,18 +18,18 @@ final class ElementWork {
 
   private long reviewedAt;
 
-  long left() {
+  public long left() {
     return left.get();
   }
 
-  void spend(long work) {
+  public void spend(long work) {
     if (work > 0) {
       left.addAndGet(-work);
     }
   }
 
   /** Call it before each turn, with how far the monitor's partitions have all been judged. */
-  void review(long now, long judged) {
+  public void review(long now, long judged) {
     long earned =
         now - judged > Timing.GIVING_WAY
             ? Math.max(0, now - reviewedAt) * PER_MICROSECOND

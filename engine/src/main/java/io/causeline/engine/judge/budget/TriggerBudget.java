@@ -1,13 +1,13 @@
-package io.causeline.engine.judge;
+package io.causeline.engine.judge.budget;
 
 /**
  * Ends one try at one trigger that takes too long or too much heap. The other allowances are looked
  * at only between triggers, and a single one can pair each element of a collection with each of
  * several others. Work is counted as {@link Effort} does. See journal/decisions/bounded-work.md.
  */
-final class TriggerBudget {
+public final class TriggerBudget {
   /** It takes about two seconds. */
-  static final long WORK_MAX = 16_000_000;
+  public static final long WORK_MAX = 16_000_000;
 
   /** Any trigger may spend this on elements, however little time its monitor has. */
   private static final long ASSURED = 10_000;
@@ -16,11 +16,11 @@ final class TriggerBudget {
   private static final int HELD_MAX = 60_000;
 
   /** It may be thrown wherever {@link io.causeline.engine.order.NotYet} may, and is never a no. */
-  static final class Exceeded extends RuntimeException {
+  public static final class Exceeded extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     /** Whether a try in a later turn could get further. */
-    final boolean mayPass;
+    public final boolean mayPass;
 
     private Exceeded(boolean mayPass) {
       super(null, null, false, false);
@@ -35,7 +35,7 @@ final class TriggerBudget {
   private long chainEvents;
 
   /** {@code forElements} is what the monitor has left of its {@link ElementWork}. */
-  void begin(long forElements) {
+  public void begin(long forElements) {
     isInForce = true;
     work = 0;
     onElements = 0;
@@ -44,44 +44,44 @@ final class TriggerBudget {
   }
 
   /** Returns what the trigger took, if it has read many elements, and otherwise 0. */
-  long end() {
+  public long end() {
     isInForce = false;
     return onElements > ASSURED ? work : 0;
   }
 
-  void spend(long amount) {
+  public void spend(long amount) {
     work += amount;
   }
 
-  void spendOnElements(long amount) {
+  public void spendOnElements(long amount) {
     work += amount;
     onElements += amount;
   }
 
   /** A search's pairs of records count as pairs of elements do. */
-  void spendOnPairs(long amount) {
+  public void spendOnPairs(long amount) {
     spendOnElements(amount);
     requireTime();
   }
 
-  void addChain(int events) {
+  public void addChain(int events) {
     chainEvents += events;
   }
 
-  void requireTime() {
+  public void requireTime() {
     if (isInForce && (work > WORK_MAX || (onElements > ASSURED && work > leftInTurn))) {
       throw new Exceeded(work <= WORK_MAX);
     }
   }
 
   /** The reports that were made stay noted, so a later try goes on with the others. */
-  void requireRoomForChain() {
+  public void requireRoomForChain() {
     if (isInForce && chainEvents > HELD_MAX) {
       throw new Exceeded(true);
     }
   }
 
-  void requireRoomFor(int setsOfValues) {
+  public void requireRoomFor(int setsOfValues) {
     if (isInForce && setsOfValues > HELD_MAX) {
       throw new Exceeded(false);
     }

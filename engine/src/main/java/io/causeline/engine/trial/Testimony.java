@@ -1,0 +1,16 @@
+package io.causeline.engine.trial;
+
+import java.util.List;
+import java.util.Set;
+import io.causeline.wire.Sighting;
+import io.causeline.report.UnheardJvms;
+
+/** What the ledger has heard of the JVMs. It grows while a trial runs, so each call asks anew. */
+public interface Testimony {
+  List<Sighting> catalog();
+
+  /** The names of the rules' that some JVM has had. */
+  Set<String> foundNames();
+
+  UnheardJvms unheardJvms();
+}
