@@ -105,7 +105,7 @@ export function isCheckedLate({ checkedLate = {}, keyRanges, suspects }) {
 }
 
 /**
- * The triggers of an incident's rules and seconds that were seen and are left unchecked, each once.
+ * The triggers that an incident's parts name, which were seen and are left unchecked, each once.
  * Undefined if not all of that time has been counted.
  * @param {Incident} incident @param {LeftTriggers} [left]
  */
@@ -117,12 +117,14 @@ export function triggersLeft({ parts, to }, left) {
   const counted = new Map();
   for (const part of parts) {
     const [from, end] = spanOf(part);
+    const namesTriggers = (part.keys || part.keyRanges) && part.cause !== "behind";
+    const stands = namesTriggers && !isCheckedLate({ ...part, suspects: [] });
     for (const name of part.rules) {
       const rule = left.rules[name];
       if (!rule || from <= millis(rule.after)) {
         return undefined;
       }
-      for (const [second, triggers] of Object.entries(rule.bySecond)) {
+      for (const [second, triggers] of Object.entries(stands ? rule.bySecond : {})) {
         if (Number(second) >= Math.floor(from / 1000) && Number(second) * 1000 <= end) {
           counted.set(`${name} ${second}`, triggers);
         }
