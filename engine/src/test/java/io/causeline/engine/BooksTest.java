@@ -1,19 +1,5 @@
 package io.causeline.engine;
 
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.causeline.report.Incident;
-import java.time.Instant;
-import io.causeline.report.coverage.LeftTriggers;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.causeline.report.RuleCounts;
-import io.causeline.rules.RuleException;
-import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.report.Incident;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.coverage.LeftTriggers;
+import io.causeline.rules.RuleException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Under any two faults, a rule's counts, its coverage and its incidents tell the same story. */
 class BooksTest {

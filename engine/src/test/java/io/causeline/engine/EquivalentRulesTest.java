@@ -1,17 +1,5 @@
 package io.causeline.engine;
 
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.ArrayList;
-import java.util.Collections;
-import io.causeline.engine.host.EngineConfig;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.causeline.report.RuleCounts;
-import io.causeline.rules.RuleException;
-import java.util.Set;
-import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +9,19 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.RuleCounts;
 import io.causeline.report.study.Tried;
+import io.causeline.rules.RuleException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Plays random flows past each {@link Hideout}. Rules that say the same must get the same verdicts,
@@ -42,7 +42,13 @@ class EquivalentRulesTest {
               "when " + RELEASE + " must not be preceded by " + ACK + " within 9s"),
           List.of(
               "when " + RELEASE + " must be followed by " + ACK + " within 3s",
-              "when " + RELEASE + " must be followed by 1 of " + ACK + " or " + ACK + " within 3s"));
+              "when "
+                  + RELEASE
+                  + " must be followed by 1 of "
+                  + ACK
+                  + " or "
+                  + ACK
+                  + " within 3s"));
 
   /** What follows {@code must} and {@code must not}, of which each holds where the other fails. */
   private static final List<String> OPPOSED =
@@ -106,7 +112,8 @@ class EquivalentRulesTest {
 
   private static Set<Object> violated(Scene scene, int rule) {
     return Set.copyOf(
-        Freight.shipments(scene.reports().stream().filter(it -> it.rule().equals("r" + rule)).toList()));
+        Freight.shipments(
+            scene.reports().stream().filter(it -> it.rule().equals("r" + rule)).toList()));
   }
 
   /** Each flow has one release among other sends, and each step may pass the hideout. */

@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.recorder.Read;
 import static io.causeline.engine.Services.PROOF;
 import static io.causeline.engine.Services.enters;
 import static io.causeline.engine.Services.leaves;
@@ -12,6 +11,7 @@ import static java.time.Duration.ofSeconds;
 
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.judge.Blindspot;
+import io.causeline.recorder.Read;
 import io.causeline.wire.Transport;
 import org.jspecify.annotations.Nullable;
 

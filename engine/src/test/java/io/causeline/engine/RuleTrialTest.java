@@ -1,12 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.report.ForgottenNodes;
-import io.causeline.report.Outage;
-import io.causeline.engine.trial.Recorded;
-import io.causeline.rules.RuleSet;
-import io.causeline.engine.trial.RuleTrial;
-import io.causeline.report.UnheardJvms;
-import io.causeline.engine.past.Window;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -17,10 +10,17 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.past.Window;
+import io.causeline.engine.trial.Recorded;
+import io.causeline.engine.trial.RuleTrial;
+import io.causeline.report.ForgottenNodes;
+import io.causeline.report.Outage;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.UnheardJvms;
 import io.causeline.report.study.Tried;
 import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSet;
 import io.causeline.wire.EventKind;
 import java.nio.LongBuffer;
 import java.time.Instant;
@@ -372,8 +372,7 @@ class RuleTrialTest {
     scene.pass(ofSeconds(20));
 
     Tried.OfRule tried = studies.tryRule(BY_SENDS, "1h");
-    assertThat(tried.counts())
-        .isEqualTo(new RuleCounts(1, 0, 0, 1, List.of(), List.of()));
+    assertThat(tried.counts()).isEqualTo(new RuleCounts(1, 0, 0, 1, List.of(), List.of()));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.report.Judged;
-import io.causeline.report.coverage.LeftTriggers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Checkpoint;
@@ -17,12 +15,14 @@ import io.causeline.recorder.doubles.MemoryNode;
 import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.Judged;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;

@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.engine.trial.Testimony;
-import io.causeline.report.UnheardJvms;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.StateMemory;
@@ -13,9 +11,11 @@ import io.causeline.engine.story.Respondent;
 import io.causeline.engine.trial.Installed;
 import io.causeline.engine.trial.Recorded;
 import io.causeline.engine.trial.RuleTrial;
+import io.causeline.engine.trial.Testimony;
 import io.causeline.engine.trial.TrialRoom;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.UnheardJvms;
 import io.causeline.report.study.Period;
 import io.causeline.report.study.Tried;
 import io.causeline.rules.RuleException;

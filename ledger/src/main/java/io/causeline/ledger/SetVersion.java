@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the texts that a set has had. {@code by} to {@code reads} are as in its {@link AuditEntry}, and null
- * before format 13.
+ * One of the texts that a set has had. {@code by} to {@code reads} are as in its {@link
+ * AuditEntry}, and null before format 13.
  *
  * @param rules their names; none if this version removed the set
  * @param text null unless it was asked for
@@ -36,6 +36,14 @@ public record SetVersion(
 
   public SetVersion madeBy(Author author, List<String> newlyRead) {
     return new SetVersion(
-        version, appliedAt, rules, text, author.name(), author.via(), author.note(), newlyRead, rulesVersion);
+        version,
+        appliedAt,
+        rules,
+        text,
+        author.name(),
+        author.via(),
+        author.note(),
+        newlyRead,
+        rulesVersion);
   }
 }

@@ -1,11 +1,11 @@
 package io.causeline.ledger;
 
-import io.causeline.report.UnheardJvms;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.UnheardJvms;
 import io.causeline.report.coverage.Reviews;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package io.causeline.report;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**

@@ -2,8 +2,8 @@ package io.causeline.report;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A time of which the ledger knows nothing, so that a JVM may have run in it unheard. Times are

@@ -28,7 +28,9 @@ public record UnheardJvms(List<Outage> refused, List<Outage> peers) {
   public UnheardJvms withUnwatchedPeers(long since, long now) {
     boolean isOpen = !peers.isEmpty() && peers.get(0).to() == OPEN;
     if (since == 0) {
-      return isOpen ? new UnheardJvms(refused, endingAt(now + PeerGaps.MARGIN_MICROS, peers)) : this;
+      return isOpen
+          ? new UnheardJvms(refused, endingAt(now + PeerGaps.MARGIN_MICROS, peers))
+          : this;
     }
     long from = since - PeerGaps.MARGIN_MICROS;
     return isOpen && peers.get(0).from() <= from

@@ -1,6 +1,5 @@
 package io.causeline.cli.reports;
 
-import java.util.Optional;
 import io.causeline.api.ApiClient;
 import io.causeline.api.GapSurvey;
 import io.causeline.cli.cluster.ClusterOptions;
@@ -12,6 +11,7 @@ import io.causeline.report.coverage.LeftTriggers;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,8 @@ public final class GapsCommand implements Callable<Integer> {
     GapSurvey survey = wantsAll ? new GapSurvey() : client.surveyGaps(this::printWhileStalled);
     List<Incident> all =
         Incident.of(wantsAll ? client.gaps(this::printWhileStalled) : survey.gaps());
-    List<Incident> incidents = all.stream()
+    List<Incident> incidents =
+        all.stream()
             .filter(it -> id == null ? !onlyOpen || it.isOpen() : it.id().equals(id))
             .toList();
     if (id != null && (json || incidents.isEmpty())) {
@@ -74,7 +75,8 @@ public final class GapsCommand implements Callable<Integer> {
     }
   }
 
-  private void print(Incident incident, Optional<LeftTriggers.Count> left, GapSurvey survey, ApiClient client) {
+  private void print(
+      Incident incident, Optional<LeftTriggers.Count> left, GapSurvey survey, ApiClient client) {
     if (json) {
       incident.parts().stream()
           .filter(part -> !onlyOpen || part.to() == null)
@@ -84,7 +86,8 @@ public final class GapsCommand implements Callable<Integer> {
     }
     Out.paragraph(ReportText.of(incident, left, survey));
     if (id != null) {
-      new Incident(incident.id(), incident.parts().stream().map(client::withChains).toList()).suspects()
+      new Incident(incident.id(), incident.parts().stream().map(client::withChains).toList())
+          .suspects()
           .forEach(suspect -> Out.paragraph(ReportText.of("SUSPECT", suspect)));
     }
   }

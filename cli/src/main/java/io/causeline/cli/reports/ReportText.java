@@ -1,6 +1,5 @@
 package io.causeline.cli.reports;
 
-import java.util.Optional;
 import io.causeline.api.GapSurvey;
 import io.causeline.api.export.ChainLayout;
 import io.causeline.cli.terminal.Table;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

@@ -75,7 +75,7 @@ final class RulesSuggestCommand implements Callable<Integer> {
   private static String file(Suggested found) {
     var file = new StringBuilder();
     found.notes().forEach(note -> file.append(comment(Text.safe(note))));
-    
+
     file.append('\n').append(Text.safeLines(found.declarations()).strip()).append('\n');
     for (Suggested.Proposal proposal : found.proposals()) {
       file.append('\n');

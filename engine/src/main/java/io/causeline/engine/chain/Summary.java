@@ -1,10 +1,10 @@
 package io.causeline.engine.chain;
 
-import io.causeline.rules.Selector;
 import io.causeline.report.Event;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Relation;
+import io.causeline.rules.Selector;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,9 @@ public final class Summary {
           case CAUSES -> " came of it";
         };
     return ", and it is in doubt whether "
-        + (clause.count() == 1 ? "the " + namesOf(clause.target()) : clause.count() + " of " + namesOf(clause.target()))
+        + (clause.count() == 1
+            ? "the " + namesOf(clause.target())
+            : clause.count() + " of " + namesOf(clause.target()))
         + relation
         + (clause.through().isEmpty() ? "" : " by the allowed path")
         + (limits.isEmpty() ? "" : " within " + String.join(" and ", limits))
@@ -82,7 +84,8 @@ public final class Summary {
   private static String missing(Clause clause, boolean stepsRanOut) {
     String of = clause.distinctVariable() == Clause.NONE ? " " : " distinct values in ";
     String none =
-        (clause.count() == 1 ? "no " : "fewer than " + clause.count() + of) + namesOf(clause.target());
+        (clause.count() == 1 ? "no " : "fewer than " + clause.count() + of)
+            + namesOf(clause.target());
     String time =
         clause.withinMicros() == Clause.NONE ? "" : " within " + duration(clause.withinMicros());
     Selector unless = clause.unless();

@@ -113,7 +113,9 @@ public final class UncheckedTimes {
           rules.put(
               rule,
               JudgedRule.of(
-                  after, Math.max(own.roughThrough, skippedThrough), own.earlier,
+                  after,
+                  Math.max(own.roughThrough, skippedThrough),
+                  own.earlier,
                   own.earlierThrough,
                   own.bySecond,
                   secondsMax));

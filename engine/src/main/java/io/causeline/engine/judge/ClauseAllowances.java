@@ -1,13 +1,13 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.judge.budget.Effort;
-import io.causeline.engine.judge.budget.SearchCosts;
-import io.causeline.engine.judge.budget.ElementWork;
-import io.causeline.engine.judge.budget.ChainRoom;
-import io.causeline.engine.judge.budget.SearchRoom;
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.budget.ChainRoom;
+import io.causeline.engine.judge.budget.Effort;
+import io.causeline.engine.judge.budget.ElementWork;
+import io.causeline.engine.judge.budget.SearchCosts;
+import io.causeline.engine.judge.budget.SearchRoom;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.plan.Check;
 import io.causeline.wire.Keys;

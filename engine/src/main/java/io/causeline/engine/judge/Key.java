@@ -1,8 +1,8 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.budget.Effort;
 import io.causeline.engine.judge.budget.TriggerBudget;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.CrossingUse;

@@ -1,7 +1,7 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.judge.budget.Effort;
 import io.causeline.engine.judge.EncodedValues.Layout;
+import io.causeline.engine.judge.budget.Effort;
 import io.causeline.engine.judge.partition.Counts;
 import io.causeline.engine.judge.partition.TriggerState;
 import io.causeline.engine.plan.Answer;

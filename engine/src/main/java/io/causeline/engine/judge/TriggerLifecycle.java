@@ -1,10 +1,10 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.judge.budget.Effort;
-import io.causeline.engine.judge.budget.TriggerBudget;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.ChainSize;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.budget.Effort;
+import io.causeline.engine.judge.budget.TriggerBudget;
 import io.causeline.engine.judge.partition.Counts;
 import io.causeline.engine.judge.partition.Output;
 import io.causeline.engine.judge.partition.TriggerState;

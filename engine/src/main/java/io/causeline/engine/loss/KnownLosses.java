@@ -40,6 +40,7 @@ final class KnownLosses {
 
   /** The ledger has these, so no checkpoint does. */
   List<Outage> outages = List.of();
+
   boolean doubtsUnheardRaces;
 
   /** Nor each node's service, which is null where it is unknown. */

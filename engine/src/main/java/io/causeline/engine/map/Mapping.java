@@ -1,14 +1,11 @@
 package io.causeline.engine.map;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import io.causeline.engine.plan.RecordType;
-import io.causeline.wire.Role;
 import io.causeline.engine.past.Keepers;
 import io.causeline.engine.past.PastRecords;
 import io.causeline.engine.past.RecentRecords;
 import io.causeline.engine.past.Spot;
 import io.causeline.engine.past.Window;
+import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.slice.link.Records;
 import io.causeline.report.Times;
@@ -17,9 +14,12 @@ import io.causeline.rules.classes.Spelling;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -256,7 +256,8 @@ public final class Mapping {
       notes.add("Some records of this time are missing, so counts may be too low.");
     }
     if (lacksCauses) {
-      notes.add("Only " + CAUSES_MOST + " causes of a message were followed, so some may be left out.");
+      notes.add(
+          "Only " + CAUSES_MOST + " causes of a message were followed, so some may be left out.");
     }
     if (isCutShort) {
       notes.add("Only the first " + EDGES_MOST + " ways are shown.");

@@ -4,7 +4,6 @@ import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Unmonitored;
-import io.causeline.wire.Stamp;
 
 /**
  * Shows that none of the crossings which a rule declares {@code unmonitored} joins an event to what
@@ -44,8 +43,6 @@ public final class UnmonitoredEnds {
         to + skew,
         it -> CrossingRecord.isWrite(it.type) && isDeclared(it, declared));
   }
-
-  
 
   private static boolean isDeclared(Vertex record, Unmonitored declared) {
     if (record.type.mark().writesJournal()) {

@@ -100,7 +100,8 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
                       .formatted(other, trigger, pair.inTime, pair.triggers, howRaced(pair));
           case EXCEPTION -> order + " nearly always" + howBroken(pair) + ".";
           case ALWAYS ->
-              "%s, at most %d ms apart in the flows that were read.".formatted(order, (pair.longestMicros + 999) / 1_000);
+              "%s, at most %d ms apart in the flows that were read."
+                  .formatted(order, (pair.longestMicros + 999) / 1_000);
         });
     if (mined != null) {
       lines.add("Judged on the time that was mined: " + mined.inWords() + ".");

@@ -1,7 +1,7 @@
 package io.causeline.engine.suggest;
 
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 
 /** How the events of one kind stand to each trigger of another, in the flows that were mined. */
 final class Pair {

@@ -1,6 +1,5 @@
 package io.causeline.engine.trial;
 
-import java.util.Objects;
 import io.causeline.report.InstalledClause;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
@@ -9,6 +8,7 @@ import io.causeline.rules.RuleSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -33,7 +33,7 @@ final class Declarations {
         epochs.clear();
         continue;
       }
-      
+
       if (text.appliedAt() >= installed.textsKnownFrom()) {
         int version =
             text.rulesVersion() != null ? text.rulesVersion() : highestVersionOf(at, installed);
@@ -43,7 +43,9 @@ final class Declarations {
     }
   }
 
-  /** For a text whose version was not stored. Each later text has raised it, and so may switches. */
+  /**
+   * For a text whose version was not stored. Each later text has raised it, and so may switches.
+   */
   private static int highestVersionOf(int at, Installed installed) {
     List<Installed.Text> texts = installed.texts();
     int highest = installed.rules().version() + 1;

@@ -1,10 +1,8 @@
 package io.causeline.engine.trial;
 
-import org.jspecify.annotations.Nullable;
 import io.causeline.engine.host.RuleEdition;
-import io.causeline.wire.Sighting;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the ledger says of the rules that agents have run, and of the names that they have met.
@@ -15,11 +13,7 @@ import java.util.Set;
  * @param textsKnownFrom before this time, some set had a text that is no longer kept
  */
 public record Installed(
-    RuleEdition rules,
-    long knownAt,
-    List<Text> texts,
-    long textsKnownFrom,
-    Testimony testimony) {
+    RuleEdition rules, long knownAt, List<Text> texts, long textsKnownFrom, Testimony testimony) {
 
   /**
    * One text of one set.

@@ -122,8 +122,7 @@ public final class Recorded {
         unwatched.add(pattern);
       }
     }
-    rule.kinds()
-        .forEach(kind -> addKind(kind, file, needs));
+    rule.kinds().forEach(kind -> addKind(kind, file, needs));
     if (!declarations.isEmpty()) {
       needs.add(
           declarations.since(it -> sameHashedKinds(it, file)),
@@ -247,8 +246,6 @@ public final class Recorded {
                 && ofType(pattern).findAny().isPresent()
                 && ofType(pattern).allMatch(seen -> seen.isA(type))));
   }
-
-  
 
   private Stream<Sighting> ofType(Pattern pattern) {
     String type = pattern.type();

@@ -12,8 +12,6 @@ import io.causeline.engine.past.PastRecords;
 import io.causeline.engine.past.Stretch;
 import io.causeline.engine.past.Window;
 import io.causeline.engine.trial.Recorded.Fit;
-import io.causeline.report.Cause;
-import io.causeline.report.Gap;
 import io.causeline.report.Outage;
 import io.causeline.report.Times;
 import io.causeline.report.study.Tried;

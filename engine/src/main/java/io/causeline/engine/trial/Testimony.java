@@ -1,9 +1,9 @@
 package io.causeline.engine.trial;
 
+import io.causeline.report.UnheardJvms;
+import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Set;
-import io.causeline.wire.Sighting;
-import io.causeline.report.UnheardJvms;
 
 /** What the ledger has heard of the JVMs. It grows while a trial runs, so each call asks anew. */
 public interface Testimony {

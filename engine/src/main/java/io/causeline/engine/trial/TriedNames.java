@@ -2,7 +2,6 @@ package io.causeline.engine.trial;
 
 import io.causeline.engine.host.Naming;
 import io.causeline.engine.plan.Answer;
-import io.causeline.rules.Clause;
 import io.causeline.rules.Explanation;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
@@ -51,7 +50,8 @@ final class TriedNames implements Naming {
   }
 
   private void indexCatalog() {
-    List<Sighting> messages = recorded.catalog().stream()
+    List<Sighting> messages =
+        recorded.catalog().stream()
             .filter(it -> !it.type().isEmpty() && it.event() != EventKind.FAIL)
             .toList();
     bySimpleName =

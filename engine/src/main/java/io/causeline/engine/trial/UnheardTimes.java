@@ -2,12 +2,11 @@ package io.causeline.engine.trial;
 
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
-import java.util.List;
 import io.causeline.report.Outage;
-
-import java.util.stream.Stream;
 import io.causeline.report.Times;
 import io.causeline.report.UnheardJvms;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The times in which a JVM ran, or may have, of which no record tells. In a cluster the ledger
@@ -36,14 +35,14 @@ record UnheardTimes(List<Outage> ofCluster, UnheardJvms jvms) {
 
   private static Gap gapOf(Outage time, List<String> rules, String reason) {
     return new Gap(
-            time.gapId(),
-            rules,
-            Times.instant(time.from()),
-            Times.instant(time.to()),
-            reason,
-            null,
-            null,
-            null,
-            List.of());
+        time.gapId(),
+        rules,
+        Times.instant(time.from()),
+        Times.instant(time.to()),
+        reason,
+        null,
+        null,
+        null,
+        List.of());
   }
 }

@@ -1,7 +1,5 @@
 package io.causeline.engine.chain;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.report.Event;
@@ -10,6 +8,8 @@ import io.causeline.rules.Clause;
 import io.causeline.rules.RuleCompiler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SummaryTest {
   @Test

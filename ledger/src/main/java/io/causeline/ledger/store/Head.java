@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.UnheardJvms;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -24,6 +23,7 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
+import io.causeline.report.UnheardJvms;
 import io.causeline.report.coverage.Reviews;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.wire.Origin;

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
 import io.causeline.report.Cause;

@@ -364,7 +364,8 @@ public final class State {
                 List<String> names = next.current().rulesOf(set);
                 var made = new SetVersion(version, Times.instant(head.time), names, text);
                 boolean dates = OldEntries.datesTexts(head.entryFormat);
-                SetHistory.add(writing, set, dates ? made.thatMade(next.current().version()) : made);
+                SetHistory.add(
+                    writing, set, dates ? made.thatMade(next.current().version()) : made);
               }
             });
     UnorderedReaches.follow(edit.rules(), rules.current(), next.current(), head);

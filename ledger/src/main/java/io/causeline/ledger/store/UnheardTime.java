@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.UnheardJvms;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.StoredRules;
@@ -13,10 +12,10 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Outage;
 import io.causeline.report.Times;
+import io.causeline.report.UnheardJvms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Flags the time of which the ledger knows nothing: an outage, or what a recovery lost. Nodes may

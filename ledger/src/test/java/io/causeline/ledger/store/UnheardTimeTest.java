@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.Outage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Codec;
@@ -15,6 +14,7 @@ import io.causeline.ledger.group.Voter;
 import io.causeline.ledger.layout.Command;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.Outage;
 import io.causeline.report.Times;
 import java.nio.file.Path;
 import java.util.List;
@@ -113,7 +113,7 @@ class UnheardTimeTest {
 
     assertThat(view().unheardTimes())
         .singleElement()
-.matches(it -> it.from() < START - 4 * SECOND && it.to() == START + 13 * SECOND);
+        .matches(it -> it.from() < START - 4 * SECOND && it.to() == START + 13 * SECOND);
     assertThat(gaps()).hasSize(1);
   }
 

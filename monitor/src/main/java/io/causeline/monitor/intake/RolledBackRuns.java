@@ -22,7 +22,8 @@ final class RolledBackRuns {
   /** Any outage may have been the rollback, also one that the ledger no longer keeps. */
   static long unheardSince(View view) {
     List<Outage> outages = view.storage().outages();
-    return outages.size() < Outage.KEPT_ONCE ? outages.get(outages.size() - 1).from()
+    return outages.size() < Outage.KEPT_ONCE
+        ? outages.get(outages.size() - 1).from()
         : view.lineage().lostThrough();
   }
 }

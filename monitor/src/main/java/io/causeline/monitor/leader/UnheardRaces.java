@@ -1,7 +1,5 @@
 package io.causeline.monitor.leader;
 
-import java.util.stream.Stream;
-import io.causeline.report.UnheardJvms;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.engine.gap.UnseenRun;
@@ -13,6 +11,7 @@ import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Outage;
 import io.causeline.report.Times;
+import io.causeline.report.UnheardJvms;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +20,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Flags the triggers on both sides of an outage that a JVM which ran only in it may have settled,
- * by a race or by a history's end. So it does around a refused agent, and after a peer with no agent is gone. The ledger flags
- * those times themselves, but does not know the rules' windows.
+ * by a race or by a history's end. So it does around a refused agent, and after a peer with no
+ * agent is gone. The ledger flags those times themselves, but does not know the rules' windows.
  */
 public final class UnheardRaces {
   private final Ledger ledger;

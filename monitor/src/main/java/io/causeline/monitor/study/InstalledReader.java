@@ -1,17 +1,17 @@
 package io.causeline.monitor.study;
 
-import io.causeline.wire.Sighting;
-import io.causeline.engine.trial.Testimony;
-import io.causeline.report.UnheardJvms;
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.trial.Installed;
+import io.causeline.engine.trial.Testimony;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.ledger.store.SetHistory;
 import io.causeline.report.Times;
+import io.causeline.report.UnheardJvms;
+import io.causeline.wire.Sighting;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,11 +47,7 @@ final class InstalledReader {
       throw Refusal.unavailable("the rules are being changed");
     }
     return new Installed(
-        situation.rules(),
-        situation.rosterTime(),
-        texts,
-        knownFrom,
-        new OfLedger(ledger));
+        situation.rules(), situation.rosterTime(), texts, knownFrom, new OfLedger(ledger));
   }
 
   private record OfLedger(Ledger ledger) implements Testimony {

@@ -1,13 +1,11 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.Report;
-import io.causeline.ledger.Samples;
-import io.causeline.report.coverage.LeftTriggers;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.Samples;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -16,7 +14,9 @@ import io.causeline.report.Judged;
 import io.causeline.report.JudgedRule;
 import io.causeline.report.Lack;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Keys;
 import java.util.List;
 import java.util.Map;
@@ -165,9 +165,11 @@ class CoverageTest {
         List.of(),
         all.stream().collect(toMap(it -> it, it -> now * SECOND)),
         all.stream().collect(toMap(it -> it, it -> judged())));
-    assertThat(store.archive().leftTriggers().in(incident, List.of(incident))).hasValue(new LeftTriggers.Count(3L * Keys.PARTITIONS, false));
+    assertThat(store.archive().leftTriggers().in(incident, List.of(incident)))
+        .hasValue(new LeftTriggers.Count(3L * Keys.PARTITIONS, false));
 
-    var pause = new Incident("pause", List.of(gap("pause", Cause.NODE_SILENT, 1, 4, List.of("a"), null)));
+    var pause =
+        new Incident("pause", List.of(gap("pause", Cause.NODE_SILENT, 1, 4, List.of("a"), null)));
     assertThat(store.archive().leftTriggers().in(pause, List.of(incident, pause)))
         .as("those are the other incident's")
         .hasValue(new LeftTriggers.Count(0, false));

@@ -1,26 +1,23 @@
 package io.causeline.report.coverage;
 
-import java.util.ArrayList;
 import io.causeline.report.Cause;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import io.causeline.report.Judged;
 import io.causeline.report.JudgedRule;
 import io.causeline.report.Times;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The triggers that were seen and are left unchecked, in all partitions together. Each counts once,
@@ -82,10 +79,7 @@ public record LeftTriggers(Instant through, Map<String, OfRule> rules) {
       return Optional.empty();
     }
     Set<Cell> own = cellsOf(incident).collect(Collectors.toSet());
-    long left =
-        own.stream()
-            .mapToLong(it -> countsOf(it.rule).getOrDefault(it.second, 0L))
-            .sum();
+    long left = own.stream().mapToLong(it -> countsOf(it.rule).getOrDefault(it.second, 0L)).sum();
     boolean isShared =
         left > 0
             && all.stream()

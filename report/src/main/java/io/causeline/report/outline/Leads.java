@@ -82,9 +82,9 @@ final class Leads {
   }
 
   /**
-   * Notes for the callbacks that send a like message, with nothing of the first among their
-   * causes. A future's time-out leaves no record, so this is all that shows of a retry. Fields that
-   * are not recorded may differ, so the note does not call it one.
+   * Notes for the callbacks that send a like message, with nothing of the first among their causes.
+   * A future's time-out leaves no record, so this is all that shows of a retry. Fields that are not
+   * recorded may differ, so the note does not call it one.
    */
   Map<Integer, String> retries() {
     Map<List<Object>, Integer> firsts = new HashMap<>();
@@ -100,7 +100,10 @@ final class Leads {
         long micros = ChronoUnit.MICROS.between(chain.get(first).time(), send.time());
         notes.put(
             place,
-            String.format(Locale.ROOT, "%.1f ms after one with the same recorded fields, not on its answer", micros / 1e3));
+            String.format(
+                Locale.ROOT,
+                "%.1f ms after one with the same recorded fields, not on its answer",
+                micros / 1e3));
       }
     }
     return notes;

@@ -176,7 +176,8 @@ class OutlineTest {
     assertThat(outline(retry).rows())
         .filteredOn(row -> row.note() != null)
         .extracting(row -> row.event() + " " + row.note())
-        .containsExactly(retry + " 6.0 ms after one with the same recorded fields, not on its answer");
+        .containsExactly(
+            retry + " 6.0 ms after one with the same recorded fields, not on its answer");
   }
 
   private String at(String line, String id) {

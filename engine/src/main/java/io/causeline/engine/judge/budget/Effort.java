@@ -183,7 +183,8 @@ public final class Effort {
    * @param busyCores how many cores all judging has lately taken
    * @param isSurge whether a burst or a takeover would make the monitor late without this clause
    */
-  public void review(long now, long judged, long covered, int costly, double busyCores, boolean isSurge) {
+  public void review(
+      long now, long judged, long covered, int costly, double busyCores, boolean isSurge) {
     double ofOthers = busyCores - (double) micros / REMEMBERED_MICROS;
     threads = Math.max(1, ofOthers / BUSY_CORES_A_SHARE);
     boolean gaveWay = mustNotAsk() || mustNotJudge();
