@@ -94,7 +94,7 @@ class UnheardTimeTest {
   @Test
   void noOutageIsForgottenHoweverManyFollow() {
     for (int outage = 0; outage <= 100; outage++) {
-      apply(START + outage * 60 * SECOND, progress(START));
+      apply(START + outage * 60L * SECOND, progress(START));
     }
 
     List<Outage> kept = view().unheardTimes();
