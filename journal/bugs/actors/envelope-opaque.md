@@ -20,6 +20,8 @@ Where the extractor is a decoder, uses reflection, or is on another node than th
 | Hold the node's records back while the message is buffered, and give that gap only after 2 s | The shard may be on another node. Its word comes in a later slice than the verdicts that it would have to stop |
 | Let verdicts of all keys wait for a tentative stand-in, as one key's do for a slow handler | It would leave only buffers of over 6.7 s to that wide gap, but not a proxy's case. It needs a wait for all of a rule's keys, which the engine does not have. Not built |
 
+**Narrowed: only the first.** Once one such envelope has been unwrapped, the clause keeps its doubt for good, since the next may be in a buffer at any time. It costs the verdicts by absence of a rule that could never be trusted, until that clause is edited. `UnrecordedTest.aSendThatAnEnvelopeHasOnceHiddenMayBeHiddenAtAnyLaterTime` shows it.
+
 So the product assumes that a rule names the envelope, or the receive, as the gap's reason advises.
 
 **Tests.** `SideDoorsIT.soIsThatOfOneThatAFunctionValueWillMake`, which was expected to fail, and `Extractions`. idiom-2 and relay-4 still pass.

@@ -8,4 +8,4 @@
 
 **Fix.** The ledger lists it under its first gap only. Readers drop the repeats that 0.8.0 has stored within one incident.
 
-**Test.** `CoverageTest.aSuspectIsListedUnderOneGap`.
+**Test.** `SearchTest.aSuspectIsListedUnderOneGap`.

@@ -457,6 +457,10 @@ final class Scene {
       agent.recorder().omit(context, null, EventKind.RECEIVE, type);
     }
 
+    void opensEnvelope(Class<?> envelope, Class<?> content) {
+      agent.recorder().omitSendInside(context, envelope, content);
+    }
+
     void canPersist() {
       agent.recorder().canPersist();
     }

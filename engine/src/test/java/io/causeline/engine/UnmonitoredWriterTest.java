@@ -239,7 +239,8 @@ class UnmonitoredWriterTest {
     "by this one, dated, precedes a restart, 0",
     "by this one, undated, precedes a restart, 0",
     "by this one, dated, is recovered just before a restart, 0",
-    "by this one, dated, is in no archive, 0",
+    "by another, dated, is in no archive, 1",
+    "by this one, dated, is in no archive, 1",
     "by this one, undated, is in no archive, 0"
   })
   void theArchivesTellWhoWroteWhatNoMonitorRemembers(

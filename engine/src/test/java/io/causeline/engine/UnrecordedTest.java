@@ -56,6 +56,22 @@ class UnrecordedTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
+  @Test
+  void aSendThatAnEnvelopeHasOnceHiddenMayBeHiddenAtAnyLaterTime() throws RuleException {
+    var scene =
+        new Scene(
+            "rule r { when any sends Release(shipment: s)"
+                + " must be preceded by any sends Ack(shipment: s) within 2s }");
+    scene.pass(ofSeconds(3));
+    scene.west.opensEnvelope(Release.class, Ack.class);
+    scene.pass(ofSeconds(60));
+    scene.east.start("Dock", 7).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps()).map(Gap::reason).singleElement().asString().contains("never recorded");
+  }
+
   private static void releaseAfterFrameworksPill(Scene scene) {
     scene.pass(ofSeconds(3));
     scene.east.omitsReceiveOf(PoisonPill.class);

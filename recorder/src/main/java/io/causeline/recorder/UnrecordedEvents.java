@@ -84,8 +84,7 @@ public final class UnrecordedEvents {
             .map(Shape::unrecorded)
             .toList();
     String cause =
-        "it was sent inside %s, so name that, or the receive"
-            .formatted(applied.nameOnly(envelope).name());
+        Shape.sentInside(applied.nameOnly(envelope).name());
     return standIn(standIn, EventKind.SEND, cause, types);
   }
 

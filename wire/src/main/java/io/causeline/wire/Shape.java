@@ -23,6 +23,8 @@ public record Shape(
     @Nullable EventKind standsFor,
     Source source,
     Mark mark) {
+  private static final String SENT_INSIDE = "it was sent inside ";
+
   /**
    * Where in the application's code an event happened, as {@code File.scala:41}.
    *
@@ -57,6 +59,16 @@ public record Shape(
   /** How {@link #types} has a name that may mean another class. No rule can spell it so. */
   public static String inDoubt(String type) {
     return type + "?";
+  }
+
+  /** The name of a send that is not recorded, since an envelope of the application's hid it. */
+  public static String sentInside(String envelope) {
+    return SENT_INSIDE + envelope + ", so name that, or the receive";
+  }
+
+  /** Such a send shows only when its envelope is opened, which may be much later. */
+  public boolean wasSentInside() {
+    return name.startsWith(SENT_INSIDE);
   }
 
   /**

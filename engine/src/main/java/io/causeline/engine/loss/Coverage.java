@@ -1,5 +1,6 @@
 package io.causeline.engine.loss;
 
+import io.causeline.rules.Clause;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -106,16 +107,23 @@ public final class Coverage {
       case UNREADABLE_KEY, UNRECORDED -> {
         long skew = clocks.skewSince(from);
         String slot = announcement.subject();
-        String name =
-            announcement.kind() == Announcement.Kind.UNRECORDED ? Shape.unrecorded(slot) : slot;
-        known
-            .unreadableBySlot
-            .computeIfAbsent(name, unused -> new UnreadableKeys())
-            .add(announcement.key(), Math.max(0, from - skew), to + skew);
+        boolean isUnrecorded = announcement.kind() == Announcement.Kind.UNRECORDED;
+        long start = Math.max(0, from - skew);
+        if (isUnrecorded && announcement.number() != 0) {
+          unreadable(slot).add(List.of(), start, Clause.FOREVER);
+          unreadable(Shape.unrecorded(slot)).add(List.of(), start, Clause.FOREVER);
+        } else {
+          unreadable(isUnrecorded ? Shape.unrecorded(slot) : slot)
+              .add(announcement.key(), start, to + skew);
+        }
         noteNewLoss(from);
       }
       default -> {}
     }
+  }
+
+  private UnreadableKeys unreadable(String slot) {
+    return known.unreadableBySlot.computeIfAbsent(slot, unused -> new UnreadableKeys());
   }
 
   /** A write may join open matches to a lost node that is otherwise unrelated. */
@@ -628,9 +636,7 @@ public final class Coverage {
    */
   public void forgetOldRow(@Nullable Long key, long from, long to) {
     long skew = clocks.skewSince(from);
-    known
-        .unreadableBySlot
-        .computeIfAbsent(OLD_ROWS, unused -> new UnreadableKeys())
+    unreadable(OLD_ROWS)
         .add(key == null ? List.of() : upperHalf(key), Math.max(0, from - skew), to + skew);
   }
 

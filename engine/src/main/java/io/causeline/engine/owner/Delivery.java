@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.loss.UnmonitoredWrites;
@@ -58,6 +60,9 @@ final class Delivery {
 
   int loansHeeded;
   boolean writersAreAsked;
+
+  /** The recovered states whose writes the archives have shown. */
+  final LongSet writesFound = new LongOpenHashSet(0);
 
   /** Whether its outline has gone to the gaps and the counts. */
   boolean noted;

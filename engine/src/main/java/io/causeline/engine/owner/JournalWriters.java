@@ -22,8 +22,7 @@ import java.util.stream.Stream;
 /**
  * Finds out whether a slice's recoveries show a writer with no agent, before any pass takes it.
  * What this monitor has missed it borrows from the others. What none remembers it asks of the
- * archives, while that costs little time. Only a whole answer proves such a writer, so a monitored
- * system gets no gap from this.
+ * archives, while that costs little time. An event whose time is known counts as such a writer's unless they show its write. With no time, only a whole answer proves one, or a busy monitored system would have lasting gaps.
  */
 final class JournalWriters {
   private static final int STATES_ASKED_MAX = 64;
@@ -77,9 +76,16 @@ final class JournalWriters {
     slice.unmonitored.addAll(found.likely());
     if (!slice.writersAreAsked && situation.now() >= awaitedUntil) {
       slice.writersAreAsked = true;
-      ask(worthAsking(slice, found), found.forgottenThrough(), situation);
+      ask(slice, worthAsking(slice, found), found.forgottenThrough(), situation);
     }
-    return situation.now() >= awaitedUntil;
+    if (situation.now() < awaitedUntil) {
+      return false;
+    }
+    forArchives(slice, found)
+        .filter(state -> state.writtenSince() != 0 && !slice.writesFound.contains(state.state()))
+        .toList()
+        .forEach(state -> slice.unmonitored.add(state.node(), state.writtenBy()));
+    return true;
   }
 
   private RecentStates.Finding explain(Delivery slice, Situation situation) {
@@ -104,17 +110,20 @@ final class JournalWriters {
         .filter(state -> state.writtenBy() > slice.unmonitored.latestOf(it -> it == state.node()));
   }
 
+  private Stream<Recovered> forArchives(Delivery slice, RecentStates.Finding found) {
+    return plan.needsArchives(Math.min(config.searchMicros, slice.outline.retentionMicros()))
+        ? thatCount(slice, found)
+        : Stream.empty();
+  }
+
   private List<Recovered> worthAsking(Delivery slice, RecentStates.Finding found) {
-    if (!plan.needsArchives(Math.min(config.searchMicros, slice.outline.retentionMicros()))) {
-      return List.of();
-    }
-    return thatCount(slice, found)
+    return forArchives(slice, found)
         .sorted(Comparator.comparingLong(state -> -state.writtenBy()))
         .limit(STATES_ASKED_MAX)
         .toList();
   }
 
-  private void ask(List<Recovered> asked, long through, Situation situation) {
+  private void ask(Delivery slice, List<Recovered> asked, long through, Situation situation) {
     long now = situation.now();
     if (asked.isEmpty() || waiting.isSpent(now)) {
       return;
@@ -131,18 +140,17 @@ final class JournalWriters {
         situation,
         (reply, at) -> {
           waiting.spend(at - deadline, at);
-          unwritten(asked, reply, last)
+          reply.records.stream()
+              .filter(mark -> mark.type.mark().hasJournalState() && mark.type.handsOver())
+              .forEach(mark -> slice.writesFound.add(mark.state()));
+          unwritten(asked, slice.writesFound, reply, last)
               .forEach(state -> shown.add(state.node(), state.writtenBy()));
           awaitedUntil = awaitedUntil == deadline ? 0 : awaitedUntil;
         });
   }
 
   /** Those that no slice has a write of, though all that could are archived. */
-  private Stream<Recovered> unwritten(List<Recovered> asked, Reply reply, long lastSlice) {
-    LongSet written = new LongOpenHashSet();
-    reply.records.stream()
-        .filter(mark -> mark.type.mark().hasJournalState() && mark.type.handsOver())
-        .forEach(mark -> written.add(mark.state()));
+  private Stream<Recovered> unwritten(List<Recovered> asked, LongSet written, Reply reply, long lastSlice) {
     return asked.stream()
         .filter(state -> !reply.partial && !written.contains(state.state()))
         .filter(

@@ -36,8 +36,8 @@ final class OwnNames {
         case OWN_NAME -> {}
         case UNRECORDED_UNLESS_OWN -> {
           if (!isOwn(announcement.key().get(0), announcement.key().get(1))) {
-            resolved.add(as(Announcement.Kind.UNREADABLE_KEY, announcement));
-            resolved.add(as(Announcement.Kind.UNRECORDED, announcement));
+            resolved.add(as(Announcement.Kind.UNREADABLE_KEY, announcement, announcement.number()));
+ resolved.add(as(Announcement.Kind.UNRECORDED, announcement, 0));
           }
         }
         default -> resolved.add(announcement);
@@ -51,8 +51,8 @@ final class OwnNames {
     return said.contains(Keys.code(name)) || types.hasMet(name, field);
   }
 
-  private static Announcement as(Announcement.Kind kind, Announcement it) {
+  private static Announcement as(Announcement.Kind kind, Announcement it, long number) {
     return new Announcement(
-        kind, 0, it.from(), it.to(), it.subject(), it.reason(), it.number(), List.of());
+        kind, 0, it.from(), it.to(), it.subject(), it.reason(), number, List.of());
   }
 }

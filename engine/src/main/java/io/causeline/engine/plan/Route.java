@@ -190,6 +190,11 @@ public final class Route {
             || shape.absentFieldOf(pattern.type()) != null);
   }
 
+  /** Whether further events of its kind may be unrecorded with nothing to show it in time. */
+  public boolean mayGoUnnoticed() {
+    return unrecorded && type.shape != null && type.shape.wasSentInside();
+  }
+
   /** If the application's own class would make it recorded: its name and a field. Else empty. */
   public List<@Nullable Object> ownClassMeant() {
     if (!unrecorded) {

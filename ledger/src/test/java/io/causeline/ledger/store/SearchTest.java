@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.Gap;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +48,19 @@ class SearchTest {
 
   private static ReportSearch of(String key) {
     return new ReportSearch(null, key, null, null, null, null);
+  }
+
+  @Test
+  void aSuspectIsListedUnderOneGap() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
+      Ledger ledger = cluster.get(0);
+      List<Gap> gaps = List.of(Samples.gap("g", null, raceFor("a")), Samples.gap("h", null, raceFor("a")));
+      ledger.submit(Samples.findings(List.of(), gaps)).get();
+
+      assertThat(ledger.archive().briefGapsAfter(0, 9))
+          .map(it -> it.value().suspects())
+          .containsExactlyInAnyOrder(1, 0);
+    }
   }
 
   @Test

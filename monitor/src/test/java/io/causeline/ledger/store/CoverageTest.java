@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.Samples;
+
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -141,17 +141,7 @@ class CoverageTest {
     assertThat(marks(many)).containsOnly(0L);
   }
 
-  @Test
-  void aSuspectIsListedUnderOneGap() {
-    List<Report> suspect = List.of(Samples.report(1));
-    submit(
-        List.of(keyed("one", 2, 4).withSuspects(suspect), keyed("two", 2, 4).withSuspects(suspect)),
-        Map.of(),
-        Map.of());
-
-    assertThat(store.archive().briefGapsAfter(0, 10).stream().map(it -> it.value().suspects()))
-        .containsOnlyOnce(1);
-  }
+  
 
   @Test
   void anIncidentCountsEachTriggerOnce() {

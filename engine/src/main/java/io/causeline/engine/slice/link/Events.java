@@ -262,7 +262,8 @@ final class Events {
       announcements.unreadableKey(slot, problem, route.keyValues(bindings), clock, isFirst);
       unreadableSlot = route.slot.id;
       if (route.unrecorded) {
-        announcements.widen(Announcement.Kind.UNRECORDED, slot, "", 0, clock);
+        announcements.widen(
+ Announcement.Kind.UNRECORDED, slot, "", route.mayGoUnnoticed() ? 1 : 0, clock);
       }
     }
   }
