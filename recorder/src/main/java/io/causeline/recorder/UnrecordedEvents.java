@@ -83,8 +83,7 @@ public final class UnrecordedEvents {
             .filter(written -> applied.means(written, envelope, role.role) == Namesakes.Fit.NO)
             .map(Shape::unrecorded)
             .toList();
-    String cause =
-        Shape.sentInside(applied.nameOnly(envelope).name());
+    String cause = Shape.sentInside(applied.nameOnly(envelope).name());
     return standIn(standIn, EventKind.SEND, cause, types);
   }
 

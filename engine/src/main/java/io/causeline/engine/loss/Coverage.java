@@ -1,6 +1,5 @@
 package io.causeline.engine.loss;
 
-import io.causeline.rules.Clause;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -8,6 +7,7 @@ import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.report.Outage;
+import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Services;
 import io.causeline.wire.ByteReader;

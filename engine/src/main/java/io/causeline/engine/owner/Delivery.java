@@ -1,7 +1,5 @@
 package io.causeline.engine.owner;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.loss.UnmonitoredWrites;
@@ -16,6 +14,8 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.Keys;
 import io.causeline.wire.WireException;
 import io.causeline.wire.batch.Definitions;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

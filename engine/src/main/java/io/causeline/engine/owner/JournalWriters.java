@@ -13,7 +13,6 @@ import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +21,9 @@ import java.util.stream.Stream;
 /**
  * Finds out whether a slice's recoveries show a writer with no agent, before any pass takes it.
  * What this monitor has missed it borrows from the others. What none remembers it asks of the
- * archives, while that costs little time. An event whose time is known counts as such a writer's unless they show its write. With no time, only a whole answer proves one, or a busy monitored system would have lasting gaps.
+ * archives, while that costs little time. An event whose time is known counts as such a writer's
+ * unless they show its write. With no time, only a whole answer proves one, or a busy monitored
+ * system would have lasting gaps.
  */
 final class JournalWriters {
   private static final int STATES_ASKED_MAX = 64;
@@ -150,7 +151,8 @@ final class JournalWriters {
   }
 
   /** Those that no slice has a write of, though all that could are archived. */
-  private Stream<Recovered> unwritten(List<Recovered> asked, LongSet written, Reply reply, long lastSlice) {
+  private Stream<Recovered> unwritten(
+      List<Recovered> asked, LongSet written, Reply reply, long lastSlice) {
     return asked.stream()
         .filter(state -> !reply.partial && !written.contains(state.state()))
         .filter(

@@ -37,7 +37,7 @@ final class OwnNames {
         case UNRECORDED_UNLESS_OWN -> {
           if (!isOwn(announcement.key().get(0), announcement.key().get(1))) {
             resolved.add(as(Announcement.Kind.UNREADABLE_KEY, announcement, announcement.number()));
- resolved.add(as(Announcement.Kind.UNRECORDED, announcement, 0));
+            resolved.add(as(Announcement.Kind.UNRECORDED, announcement, 0));
           }
         }
         default -> resolved.add(announcement);

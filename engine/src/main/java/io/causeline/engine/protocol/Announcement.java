@@ -101,7 +101,10 @@ public record Announcement(
     WRITES_OPENED,
     /** The open writes with these keys have one. The number is a journal's longest delay. */
     WRITES_SETTLED,
-    /** The subject's slot names events that are never recorded, and some happened. The number is 1 if later ones may not show in time. */
+    /**
+     * The subject's slot names events that are never recorded, and some happened. The number is 1
+     * if later ones may not show in time.
+     */
     UNRECORDED,
     /**
      * The same, for so many events, unless the application has a class like the pattern's. The key

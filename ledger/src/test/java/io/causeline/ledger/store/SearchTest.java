@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.Gap;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.TestCluster;
 import io.causeline.ledger.layout.ChainShape;
+import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,7 +54,8 @@ class SearchTest {
   void aSuspectIsListedUnderOneGap() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
       Ledger ledger = cluster.get(0);
-      List<Gap> gaps = List.of(Samples.gap("g", null, raceFor("a")), Samples.gap("h", null, raceFor("a")));
+      List<Gap> gaps =
+          List.of(Samples.gap("g", null, raceFor("a")), Samples.gap("h", null, raceFor("a")));
       ledger.submit(Samples.findings(List.of(), gaps)).get();
 
       assertThat(ledger.archive().briefGapsAfter(0, 9))

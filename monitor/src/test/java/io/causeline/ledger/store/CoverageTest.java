@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
-
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -14,7 +13,6 @@ import io.causeline.report.Judged;
 import io.causeline.report.JudgedRule;
 import io.causeline.report.Lack;
 import io.causeline.report.OpenSince;
-import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Keys;
@@ -140,8 +138,6 @@ class CoverageTest {
     cover(judged());
     assertThat(marks(many)).containsOnly(0L);
   }
-
-  
 
   @Test
   void anIncidentCountsEachTriggerOnce() {

@@ -263,7 +263,7 @@ final class Events {
       unreadableSlot = route.slot.id;
       if (route.unrecorded) {
         announcements.widen(
- Announcement.Kind.UNRECORDED, slot, "", route.mayGoUnnoticed() ? 1 : 0, clock);
+            Announcement.Kind.UNRECORDED, slot, "", route.mayGoUnnoticed() ? 1 : 0, clock);
       }
     }
   }
