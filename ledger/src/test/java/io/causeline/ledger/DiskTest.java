@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.TimeUnit;
 import io.causeline.ledger.disk.DataFolder;
 import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.report.Findings;
@@ -73,6 +74,61 @@ class DiskTest {
           });
       cluster.assertAllServe(5);
       assertThat(cluster.get(2).roomWanted()).isZero();
+    }
+  }
+
+  @Test
+  void aRecoveryOnDisksWithNoRoomForASecondDatabaseNeedsNone() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      cluster.get(0).submit(Samples.reports(0, 3_000)).get();
+      cluster.assertAllServe(3_000);
+      cluster.stop(0);
+      cluster.awaitReady();
+      cluster.get(1).submit(Samples.reports(3_000, 3_020)).get();
+      cluster.stop(1, 2, 3, 4);
+      // That is a megabyte over the least that a monitor runs with, and the database has several.
+      IntStream.range(0, 3).forEach(i -> cluster.freeBytes.put(i, 40L << 20));
+      cluster.start(0, 1, 2);
+      IntStream.range(0, 3).forEach(i -> cluster.freeBytes.put(i, 5L << 20));
+
+      cluster.recover(1, "recover --without m3,m4", List.of("m3", "m4"));
+
+      cluster.awaitReady();
+      cluster.assertAllServe(3_020);
+    }
+  }
+
+  @Test
+  void aClaimOfRoomStandsForAsLongAsTheRoomLacks() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      cluster.stop(2);
+      cluster.wipe(2);
+      cluster.freeBytes.put(2, 4L << 20);
+      cluster.start(2);
+      cluster.awaitProblem(2, "MB free for a copy of the database");
+
+      long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(12);
+      cluster.await(
+          "it has asked again",
+          () -> {
+            assertThat(cluster.get(2).roomWanted()).isPositive();
+            return System.nanoTime() - end > 0;
+          });
+    }
+  }
+
+  @Test
+  void nobodyIsAdvisedOrAllowedToRecoverWithoutAMonitorThatRuns() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      cluster.get(0).askWhoRuns("m1"::equals);
+      cluster.freeBytes.put(1, 0L);
+      cluster.stop(2);
+
+      cluster.awaitProblem(0, "not ready to take part: m1.");
+
+      assertThat(cluster.get(0).view().health().problem()).doesNotContain("--without");
+      assertThatThrownBy(() -> cluster.recover(0, List.of("m1", "m2")))
+          .hasMessageContaining("m1 is up");
     }
   }
 

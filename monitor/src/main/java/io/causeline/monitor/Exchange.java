@@ -104,6 +104,7 @@ public final class Exchange {
     ruleReaches = new RuleReaches(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
     around.ledger().askBeforeOneLeaves(stages.old::canSpare);
+    around.ledger().askWhoRuns(name -> around.peers().live(name) != null);
     wallClocks = new WallClocks(around.ledger());
     resignation = new Resignation(around.ledger(), machine.monotonic());
   }

@@ -39,6 +39,7 @@ public final class Archive {
   private static final int LEVEL_MAX = 3;
 
   private static final long VOLUME_BYTES_MAX = 256 << 20;
+  private static final long VOLUME_BYTES_MIN = 8 << 20;
   private static final int VOLUME_SLICES_MAX = 1024;
   private static final int VOLUMES_MIN = 16;
   private static final int HEAP_BYTES_PER_SLICE = 90;
@@ -271,11 +272,17 @@ public final class Archive {
         || span <= Math.min(FETCHED_SPAN_MAX, (newestSlice - first) / VOLUMES_MIN);
   }
 
+  /** Volumes are dropped whole, so each is a small part of what a full disk has let it hold. */
+  private long volumeBytes() {
+    long part = Math.max(VOLUME_BYTES_MIN, bytes / VOLUMES_MIN);
+    return Math.min(Math.min(VOLUME_BYTES_MAX, part), bytesMax / VOLUMES_MIN);
+  }
+
   /** That volume if it takes more slices, or else a new one. */
   private Volume orNext(@Nullable Volume volume) {
     return volume != null
             && volume.end > 0
-            && volume.end < Math.min(VOLUME_BYTES_MAX, bytesMax / VOLUMES_MIN)
+            && volume.end < volumeBytes()
             && volume.slices < VOLUME_SLICES_MAX
         ? volume
         : volumes.computeIfAbsent(nextSerial, Volume::new);

@@ -239,4 +239,7 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public void askBeforeOneLeaves(Predicate<String> canSpare) {}
+
+  @Override
+  public void askWhoRuns(Predicate<String> runs) {}
 }

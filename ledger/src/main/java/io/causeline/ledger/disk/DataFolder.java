@@ -186,7 +186,9 @@ public final class DataFolder implements AutoCloseable {
       if (Files.exists(kept)) {
         return kept;
       }
-      if (dir.toFile().getUsableSpace() < DiskRoom.bytesToLeave(dir)) {
+      // The next store may share its files at first, and come to need as much room again.
+      long needed = DiskRoom.bytesToLeave(dir) + bytesIn(draft.resolve("store-1"));
+      if (dir.toFile().getUsableSpace() < needed) {
         return null;
       }
       Files.writeString(draft.resolve("format-" + Format.CURRENT), Release.NAME);
@@ -285,6 +287,10 @@ public final class DataFolder implements AutoCloseable {
     try (Stream<Path> files = Files.list(dir)) {
       return files.toList();
     }
+  }
+
+  public static long bytesIn(Path folder) throws IOException {
+    return list(folder).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   public static void syncAll(Path folder) throws IOException {

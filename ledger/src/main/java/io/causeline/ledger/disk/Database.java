@@ -45,6 +45,9 @@ public final class Database implements AutoCloseable {
   private static final WriteOptions UNSYNCED = new WriteOptions();
   private static final byte[] NO_VALUE = {};
 
+  /** Each open file keeps its index and its filter in memory. */
+  private static final int FILES_OPEN_IN_A_COPY = 64;
+
   /** Told from any value by its identity. */
   private static final byte[] DELETED = {};
 
@@ -55,6 +58,9 @@ public final class Database implements AutoCloseable {
   private static final TablePropertiesCollectorFactory COMPACT_DELETIONS =
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(1_000, 500, 0.33);
 
+  /** How much it keeps in memory before it writes that out. */
+  public static final int MEMORY_BYTES = 16 << 20;
+
   /** Sorts after every key. */
   public static final String LAST = Character.toString(Character.MAX_CODE_POINT);
 
@@ -64,6 +70,12 @@ public final class Database implements AutoCloseable {
 
     Failure(RocksDBException cause) {
       super(cause.getMessage(), cause);
+    }
+
+    public boolean isDamage() {
+      return getCause() instanceof RocksDBException it
+          && it.getStatus() != null
+          && it.getStatus().getCode() == Status.Code.Corruption;
     }
   }
 
@@ -79,12 +91,30 @@ public final class Database implements AutoCloseable {
   private final RocksDB db;
   private final WriteChain chain;
 
+  /** How a database is opened. */
+  public enum Use {
+    CREATE,
+    SERVE,
+    /** For a copy that shares its files with a store. A compaction would keep both versions. */
+    PREPARE,
+    READ
+  }
+
   public Database(Path dir, boolean create) throws RocksDBException {
-    WriteChain.dropLogsBeyondHole(dir);
+    this(dir, create ? Use.CREATE : Use.SERVE);
+  }
+
+  public Database(Path dir, Use use) throws RocksDBException {
+    if (use != Use.READ) {
+      WriteChain.dropLogsBeyondHole(dir);
+    }
+    boolean isCopy = use == Use.PREPARE || use == Use.READ;
     options =
         new Options()
-            .setCreateIfMissing(create)
-            .setWriteBufferSize(16 << 20)
+            .setCreateIfMissing(use == Use.CREATE)
+            .setDisableAutoCompactions(isCopy)
+            .setMaxOpenFiles(isCopy ? FILES_OPEN_IN_A_COPY : -1)
+            .setWriteBufferSize(MEMORY_BYTES)
             .setAllowFAllocate(false)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -100,7 +130,7 @@ public final class Database implements AutoCloseable {
                     .setFilterPolicy(FILTER));
     options.setTablePropertiesCollectorFactory(List.of(COMPACT_DELETIONS));
     try {
-      db = RocksDB.open(options, dir.toString());
+      db = use == Use.READ ? RocksDB.openReadOnly(options, dir.toString()) : RocksDB.open(options, dir.toString());
     } catch (RocksDBException e) {
       options.close();
       throw e;
@@ -134,6 +164,25 @@ public final class Database implements AutoCloseable {
 
   public Writing write() {
     return new Writing();
+  }
+
+  /**
+   * Gives each key and value from one key on, and before another if there is one, until the visitor
+   * says no. It leaves out the keys that differ between equal databases.
+   */
+  void scan(byte[] from, byte @Nullable [] end, BiPredicate<byte[], byte[]> visitor) {
+    try (Slice bound = end == null ? null : new Slice(end);
+        ReadOptions once = new ReadOptions().setFillCache(false);
+        RocksIterator cursor =
+            db.newIterator(bound == null ? once : once.setIterateUpperBound(bound))) {
+      for (cursor.seek(from); cursor.isValid(); cursor.next()) {
+        byte[] key = cursor.key();
+        if (!WriteChain.owns(key) && !visitor.test(key, cursor.value())) {
+          return;
+        }
+      }
+      perform(cursor::status);
+    }
   }
 
   /** Until this is called, a power loss may undo the latest writes, which the Raft log holds. */

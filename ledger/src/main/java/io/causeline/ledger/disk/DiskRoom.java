@@ -43,7 +43,6 @@ public final class DiskRoom {
 
   private static final long LOOK_AGAIN_MILLIS = 200;
 
-  private static final long COPY_AWAITS_ROOM_MILLIS = 10_000;
   private static final String SPARE = "spare";
 
   private final Path dir;
@@ -61,6 +60,11 @@ public final class DiskRoom {
     spare = dir.resolve(SPARE);
     spareWritten = spare.toFile().length() == limits.spareMegabytes() * MEGABYTE;
     reserveBytes = reserveBytes(dir);
+  }
+
+  /** The free space below which the archive gives way. */
+  public static long bytesLeftByArchive(Path dir) {
+    return 2 * bytesToLeave(dir);
   }
 
   /** The free space that a monitor's other files must leave, for reports to be stored. */
@@ -122,30 +126,34 @@ public final class DiskRoom {
     return shortage;
   }
 
-  public void expectCopy(long bytesLeft) {
-    bytesToCopy = bytesLeft;
+  /** Whether so many more bytes would cost the archive nothing. */
+  public boolean canSpare(long bytes) {
+    return limits.freeBytes().applyAsLong(dir) - bytes >= bytesLeftByArchive(dir);
   }
 
-  /** Gives the monitor's archive time to make way for the expected copy. */
-  public void awaitRoomToCopy(Runnable meanwhile) throws IOException {
-    try {
-      for (long waited = 0; bytesLacking() > 0; waited += LOOK_AGAIN_MILLIS) {
-        shortage =
-            "the disk that holds %s needs %d MB free for a copy of the database"
-                .formatted(dir, bytesWanted() / MEGABYTE);
-        if (waited >= COPY_AWAITS_ROOM_MILLIS) {
-          throw new IOException(shortage);
-        }
-        meanwhile.run();
-        pause(dir);
-      }
-    } finally {
+  /** Claims room for what a copy has yet to write, until it is called again. */
+  public void expectCopy(long bytesLeft) {
+    bytesToCopy = bytesLeft;
+    if (bytesLeft == 0) {
       shortage = null;
     }
   }
 
-  private long bytesLacking() {
-    return bytesToCopy + FLOOR_BYTES - limits.freeBytes().applyAsLong(dir);
+  /** Whether the expected copy fits. If not, it waits a moment, since the archive may make way. */
+  public boolean awaitRoomToCopy() throws InterruptedIOException {
+    if (bytesToCopy > 0 && !fits(bytesToCopy)) {
+      shortage =
+          "the disk that holds %s needs %d MB free for a copy of the database"
+              .formatted(dir, bytesWanted() / MEGABYTE);
+      pause(dir);
+      return false;
+    }
+    shortage = null;
+    return true;
+  }
+
+  public boolean fits(long bytes) {
+    return bytes + FLOOR_BYTES <= limits.freeBytes().applyAsLong(dir);
   }
 
   /** Looks at the disk, and fails if it is too full to write to. */

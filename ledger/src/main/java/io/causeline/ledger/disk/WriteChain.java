@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class WriteChain {
   private static final Logger LOG = LoggerFactory.getLogger(WriteChain.class);
   private static final String PREFIX = "write/";
+  private static final byte[] PREFIX_BYTES = PREFIX.getBytes(UTF_8);
 
   private final boolean whole;
   private long latest;
@@ -66,6 +67,11 @@ final class WriteChain {
         RocksDB db = RocksDB.openReadOnly(options, dir.toString())) {
       return !new WriteChain(db).whole;
     }
+  }
+
+  static boolean owns(byte[] key) {
+    return key.length >= PREFIX_BYTES.length
+        && Arrays.equals(key, 0, PREFIX_BYTES.length, PREFIX_BYTES, 0, PREFIX_BYTES.length);
   }
 
   /** Whether the database was whole when it was opened. */

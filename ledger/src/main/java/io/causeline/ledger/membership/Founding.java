@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import java.util.function.Consumer;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.disk.DataFolder;
 import io.causeline.ledger.group.Proposal;
@@ -84,10 +85,10 @@ final class Founding {
   /**
    * Returns true once this store holds the accepted group's starting state.
    *
-   * @param commit is run before the store may show another position
+   * @param moving is told when the store may show another position, and if it will not after all
    * @throws IOException if the group will never be founded
    */
-  boolean honour(Proposal proposal, List<ReplicaStatus> answers, Runnable commit)
+  boolean honour(Proposal proposal, List<ReplicaStatus> answers, Consumer<Boolean> moving)
       throws IOException {
     List<ReplicaStatus> bound =
         answers.stream().filter(one -> proposal.equals(one.accepted())).toList();
@@ -99,11 +100,18 @@ final class Founding {
     Replica.Tail tail = allAccepted ? tailOf(proposal) : null;
     if (tail != null) {
       replica.found(proposal, tail, config.founders(), config.clock().getAsLong());
-      commit.run();
+      moving.accept(true);
       return true;
     } else if (founded.isPresent()) {
-      commit.run();
-      transfer.copyFrom(founded.get().self().address());
+      moving.accept(true);
+      if (!transfer.copyFrom(founded.get().self().address(), () -> {})) {
+        moving.accept(false);
+        if (proposal.isBrokenBy(answers)) {
+          throw new IOException("a monitor left while the cluster was starting");
+        }
+        hopefulAtNanos = System.nanoTime();
+        return false;
+      }
       // Entries that the copy covers are never replayed, so it must not hide a change of voters.
       if (!Set.copyOf(replica.membership().voters()).equals(Set.copyOf(proposal.voters()))) {
         throw new IOException("the cluster's voters have changed");

@@ -37,9 +37,10 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
   /**
    * Plans from the standings of the monitors that answer, this one's included.
    *
+   * @param isUp whether a voter that is not among them runs all the same
    * @param wallMillis keeps generations rising even where old disks have forgotten their promises
    */
-  static Recovery plan(List<ReplicaStatus> answers, long wallMillis) {
+  static Recovery plan(List<ReplicaStatus> answers, Predicate<Voter> isUp, long wallMillis) {
     List<List<String>> consents =
         answers.stream()
             .map(ReplicaStatus::consent)
@@ -49,17 +50,19 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     return plan(
         answers,
         consents.isEmpty() ? null : consents.stream().flatMap(List::stream).toList(),
+        isUp,
         wallMillis);
   }
 
   /** Refuses the operator's list of lost monitors unless the cluster can go on without them. */
-  static void requirePossibleWithout(List<String> lost, List<ReplicaStatus> answers) {
+  static void requirePossibleWithout(List<String> lost, List<ReplicaStatus> answers, Predicate<Voter> isUp) {
     Set<String> silent = Membership.names(ReplicaStatus.best(answers).voters());
     for (String name : lost) {
       if (!silent.contains(name)) {
         throw new RefusedException(name + " is not one of the voters " + String.join(", ", silent));
       }
-      if (answers.stream().anyMatch(one -> one.self().name().equals(name))) {
+      if (answers.stream().anyMatch(one -> one.self().name().equals(name))
+          || ReplicaStatus.best(answers).voters().stream().filter(isUp).anyMatch(one -> one.name().equals(name))) {
         throw new RefusedException(name + " is up, so the cluster cannot go on without it");
       }
     }
@@ -69,14 +72,14 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
       throw new RefusedException(
           "start " + String.join(", ", silent) + " first, or name them as lost too");
     }
-    Recovery plan = plan(answers, lost, 0);
+    Recovery plan = plan(answers, lost, isUp, 0);
     if (!plan.possible()) {
       throw new RefusedException(plan.problem());
     }
   }
 
   private static Recovery plan(
-      List<ReplicaStatus> answers, @Nullable List<String> givenUp, long wallMillis) {
+      List<ReplicaStatus> answers, @Nullable List<String> givenUp, Predicate<Voter> isUp, long wallMillis) {
     if (answers.stream().map(ReplicaStatus::clusterId).filter(id -> id != 0).distinct().count()
         > 1) {
       return waiting(
@@ -90,6 +93,13 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     List<ReplicaStatus> present = new ArrayList<>(answers);
     present.removeIf(one -> !absent.containsKey(one.self().name()));
     present.forEach(one -> absent.remove(one.self().name()));
+    List<String> unready = absent.values().stream().filter(isUp).map(Voter::name).toList();
+    if (best.clusterId() != 0 && !Objects.requireNonNullElse(givenUp, List.of()).containsAll(unready)) {
+      return waiting(
+          ("there is no majority, so nothing is acknowledged; waiting for %s. Up, but not ready to"
+                  + " take part: %s. A large ledger takes a while to check; if this lasts, see its log")
+              .formatted(String.join(", ", absent.keySet()), String.join(", ", unready)));
+    }
     String obstacle =
         best.clusterId() == 0
             ? againstFounding(best, present, absent.keySet())

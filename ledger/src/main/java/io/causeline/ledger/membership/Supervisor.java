@@ -1,5 +1,7 @@
 package io.causeline.ledger.membership;
 
+import java.util.function.Predicate;
+import io.causeline.ledger.raft.StoreOffers;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.DelayedTasks;
 import io.causeline.ledger.LedgerConfig;
@@ -73,6 +75,7 @@ public final class Supervisor implements AutoCloseable {
   private final PeerCalls peers;
   private final Survey survey;
   private final StoreTransfer transfer;
+  private final StoreOffers offers;
   private final Leadership leadership;
   private final VoterSelection voterSelection;
   private final Callers callers;
@@ -126,6 +129,7 @@ public final class Supervisor implements AutoCloseable {
     this.limits = limits;
     room = new DiskRoom(config.dir(), limits);
     transfer = new StoreTransfer(replica, folder, peers, room);
+    offers = new StoreOffers(replica);
     leadership = new Leadership(() -> instance, config, timers);
     voterSelection = new VoterSelection(() -> instance, replica::membership, this::isLowOnDisk);
     survey = new Survey(peers, config.founders());
@@ -146,6 +150,11 @@ public final class Supervisor implements AutoCloseable {
   private boolean isLowOnDisk(String monitor) {
     Store.Summary stored = replica.summary();
     return stored != null && stored.view().storage().lowMonitors().contains(monitor);
+  }
+
+  /** Says how to tell that a monitor's process runs, even if its ledger does not answer. */
+  public void askWhoRuns(Predicate<String> runs) {
+    survey.askWhoRuns(runs);
   }
 
   public Succession succession() {
@@ -207,7 +216,7 @@ public final class Supervisor implements AutoCloseable {
     if (leaderAmong(answers).isPresent() || ReplicaStatus.best(answers).clusterId() == 0) {
       throw new RefusedException("there is nothing to recover: " + problem);
     }
-    Recovery.requirePossibleWithout(lost, answers);
+    Recovery.requirePossibleWithout(lost, answers, survey::isUp);
     consent = Consent.to(lost, answers);
   }
 
@@ -244,7 +253,8 @@ public final class Supervisor implements AutoCloseable {
       } else {
         seek(current);
       }
-      transfer.releaseAbandoned();
+      offers.releaseAbandoned();
+      transfer.forgetPutOffIfMoved();
     } catch (IOException | RuntimeException e) {
       end(Objects.requireNonNullElse(e.getMessage(), e.toString()));
       LOG.debug("the ledger's Raft instance ended", e);
@@ -287,6 +297,34 @@ public final class Supervisor implements AutoCloseable {
     committed = false;
     voted = false;
     calmAtNanos = System.nanoTime();
+    founding = null;
+    Map<Call, PeerCalls.Handler> handlers = new EnumMap<>(leadership.handlers());
+    handlers.putAll(
+        callers.handlers(
+            () -> problem != null || stalledMillis.getAsLong() > Callers.STALLED_MILLIS));
+    handlers.putAll(offers.handlers());
+    handlers.putAll(voterSelection.handlers());
+    handlers.put(
+        Call.WATCH, new StateFeed(replica, () -> problem == null ? leader() : null)::answer);
+    handlers.put(Call.QUERY, question -> RemoteArchive.answer(question, replica));
+    handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
+    handlers.put(
+        Call.TAIL, request -> Objects.requireNonNull(founding).tailFor(Codec.read(request, TailTransfer.Request.class)));
+    handlers.put(Call.UNHEARD, voter -> contact().answer(Codec.read(voter, Voter.class)));
+    // The port is open while the store is checked, so that nobody takes this monitor for lost.
+    RaftInstance next =
+        new RaftInstance(config, folder, tls, PeerCalls.service(handlers), limits.entriesKept());
+    try {
+      readDisk();
+    } catch (IOException | RuntimeException e) {
+      next.close();
+      throw e;
+    }
+    contact = new Contact(next, peers);
+    instance = next;
+  }
+
+  private void readDisk() throws IOException {
     folder.pairWith(markOutside());
     replica.reopen();
     Founding fresh = new Founding(config, folder, replica, peers, transfer);
@@ -297,29 +335,17 @@ public final class Supervisor implements AutoCloseable {
     } else if (folder.damaged() && replica.clusterId() != 0) {
       LOG.warn("{} is a backup or a copy, and may lack what was acknowledged", config.dir());
     }
-    Map<Call, PeerCalls.Handler> handlers = new EnumMap<>(leadership.handlers());
-    handlers.putAll(
-        callers.handlers(
-            () -> problem != null || stalledMillis.getAsLong() > Callers.STALLED_MILLIS));
-    handlers.putAll(transfer.handlers());
-    handlers.putAll(voterSelection.handlers());
-    handlers.put(
-        Call.WATCH, new StateFeed(replica, () -> problem == null ? leader() : null)::answer);
-    handlers.put(Call.QUERY, question -> RemoteArchive.answer(question, replica));
-    handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
-    handlers.put(
-        Call.TAIL, request -> fresh.tailFor(Codec.read(request, TailTransfer.Request.class)));
-    handlers.put(Call.UNHEARD, voter -> contact().answer(Codec.read(voter, Voter.class)));
-    RaftInstance next =
-        new RaftInstance(config, folder, tls, PeerCalls.service(handlers), limits.entriesKept());
-    contact = new Contact(next, peers);
-    instance = next;
   }
 
   @Override
   public void close() {
     observer.stop();
     end(null);
+    try {
+      offers.close();
+    } catch (IOException e) {
+      LOG.warn("a copy of the ledger could not be deleted", e);
+    }
   }
 
   private void seek(RaftInstance current) throws IOException {
@@ -331,13 +357,14 @@ public final class Supervisor implements AutoCloseable {
     Founding own = Objects.requireNonNull(founding);
     Proposal accepted = own.accepted();
     if (accepted != null) {
-      if (own.honour(accepted, answers, () -> committed = true)) {
+      if (own.honour(accepted, answers, moves -> committed = moves)) {
         enter(current, accepted.voters());
       }
     } else if (leader != null) {
       join(current, leader);
     } else {
-      Recovery plan = Recovery.plan(answers, System.currentTimeMillis());
+      transfer.forgetPutOff();
+      Recovery plan = Recovery.plan(answers, survey::isUp, System.currentTimeMillis());
       problem = explain(plan, answers);
       Optional<Proposal> offered = Founding.offered(current.self(), plan, answers);
       if (offered.isPresent()) {
@@ -352,6 +379,7 @@ public final class Supervisor implements AutoCloseable {
   private void join(RaftInstance current, ReplicaStatus leader) throws IOException {
     if (!leader.admitted().contains(current.self().name())) {
       observer.stop();
+      transfer.forgetPutOff();
       problem =
           "this monitor is not one of the cluster's; to admit it, run `causeline monitors add %s`"
                   .formatted(current.self().name())
@@ -364,17 +392,21 @@ public final class Supervisor implements AutoCloseable {
     Boolean granted = askToVote(leader).exceptionally(silent -> null).join();
     if (!Boolean.TRUE.equals(granted)) {
       if (granted != null) {
+        transfer.forgetPutOff();
         observer.follow(leader.voters());
       }
       return;
     }
     committed = true;
     if (replica.applied().generation() != leader.position().generation()) {
-      transfer.copyFrom(
-          leader.self().address(),
+      Runnable holdSeat =
           () -> {
             var unused = askToVote(leader);
-          });
+          };
+      if (!transfer.copyFrom(leader.self().address(), holdSeat)) {
+        committed = false;
+        return;
+      }
     }
     folder.promise(replica.applied().generation());
     enter(current, List.of());
@@ -394,7 +426,7 @@ public final class Supervisor implements AutoCloseable {
         new RaftMachine(
             replica,
             from -> copyInBackground(from, current),
-            () -> transfer.needsLog() && !room.low()));
+            () -> offers.needsLog() && !room.low()));
     folder.syncLogOf(current.self(), replica.group());
     failedToKeepAtNanos = null;
     promised = folder.promised();
@@ -441,7 +473,7 @@ public final class Supervisor implements AutoCloseable {
     ReplicaStatus leader = leaderAmong(answers).orElse(null);
     if (leader == null) {
       contact().onLeaderless(answers);
-      Recovery plan = Recovery.plan(answers, 0);
+      Recovery plan = Recovery.plan(answers, survey::isUp, 0);
       problem = explain(plan, answers);
       boolean hopeless = !Election.hasMajority(answers);
       boolean copying = answers.stream().anyMatch(one -> one.phase() == Phase.COPYING);
@@ -527,13 +559,20 @@ public final class Supervisor implements AutoCloseable {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            transfer.copyFrom(
-                address,
+            Runnable check =
                 () -> {
                   if (!owner.equals(instance)) {
                     throw new CancellationException("its Raft instance has ended");
                   }
-                });
+                };
+            long began = System.nanoTime();
+            while (!transfer.copyFrom(address, check)) {
+              check.run();
+              // Ratis asks again if a copy is still needed, and the claim stands meanwhile.
+              if (millisSince(began) > PATIENCE_MILLIS) {
+                throw new IOException(room.shortage());
+              }
+            }
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import java.util.function.Predicate;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.group.Membership;
@@ -27,6 +28,11 @@ final class Survey {
   private volatile @Nullable String mismatch;
   private volatile String strangers = "";
 
+  /** The addresses that have answered, though not with their standing. */
+  private volatile Set<String> unready = Set.of();
+
+  private volatile Predicate<String> runs = name -> false;
+
   Survey(PeerCalls peers, List<Member> founders) {
     this.peers = peers;
     this.founders = founders.stream().map(Member::ledgerAddress).toList();
@@ -42,6 +48,7 @@ final class Survey {
     // A monitor says where it is, so that a recovery can give it a lost one's vote.
     byte[] question = Codec.write(own.self().address());
     Set<String> mismatches = ConcurrentHashMap.newKeySet();
+    Set<String> notReady = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<ReplicaStatus>> asked =
         addresses.stream()
             .filter(address -> !address.equals(own.self().address()))
@@ -51,7 +58,9 @@ final class Survey {
                         .call(address, Call.STANDING, question)
                         .whenComplete(
                             (reply, failure) -> {
-                              if (failure != null) {
+                              if (failure != null && PeerCalls.wasAnswered(failure)) {
+                                notReady.add(address);
+                              } else if (failure != null) {
                                 Optional.ofNullable(FormatCheck.mismatch(address, failure))
                                     .ifPresent(mismatches::add);
                               }
@@ -76,7 +85,17 @@ final class Survey {
       founders.stream().filter(it -> !addresses.contains(it)).findFirst().ifPresent(addresses::add);
     }
     mismatch = mismatches.stream().sorted().findFirst().orElse(null);
+    unready = notReady;
     return answers;
+  }
+
+  void askWhoRuns(Predicate<String> byName) {
+    runs = byName;
+  }
+
+  /** Whether a monitor that gave the last survey no standing is known to be up all the same. */
+  boolean isUp(Voter absent) {
+    return unready.contains(absent.address()) || runs.test(absent.name());
   }
 
   /** The names of those of these voters that answer, in the instance that has the vote. */

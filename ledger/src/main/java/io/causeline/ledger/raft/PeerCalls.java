@@ -76,9 +76,12 @@ public final class PeerCalls implements AutoCloseable {
     QUERY(10_000),
     /** See {@link TailTransfer}. */
     TAIL(10_000),
-    /** See {@link StoreTransfer}. */
+    /** See {@link StoreOffers}. */
     OFFER(30_000),
     READ(10_000),
+    STRETCHES(30_000),
+    ROWS(30_000),
+    HOLD(2_000),
     RELEASE(2_000);
 
     private final long timeoutMillis;
@@ -173,6 +176,15 @@ public final class PeerCalls implements AutoCloseable {
           public void onCompleted() {}
         });
     return result;
+  }
+
+  /** Whether a call failed in the other monitor's handler, and so has reached it. */
+  public static boolean wasAnswered(Throwable failure) {
+    return Status.fromThrowable(failure).getCode() == Status.Code.ABORTED;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** Calls that are under way go on, and later ones make new connections. */

@@ -1,5 +1,6 @@
 package io.causeline.ledger.raft;
 
+import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
@@ -153,7 +154,7 @@ public final class Replica implements AutoCloseable {
       throws IOException {
     Path copy = summary == null ? folder.scratch() : copy();
     try {
-      try (Store next = new Store(copy, true)) {
+      try (Store next = summary == null ? new Store(copy, true) : Store.ofCopy(copy)) {
         tail.feed(next::apply);
         next.beginGeneration(proposal, founders, now);
         next.sync();
@@ -174,7 +175,7 @@ public final class Replica implements AutoCloseable {
   public void adopt(Path copy, Runnable check) throws IOException {
     try {
       Position offeredAt;
-      try (Store checked = Store.verified(copy)) {
+      try (Store checked = Store.verified(copy, Database.Use.PREPARE)) {
         Store.Summary offered = checked.summary();
         if (clusterId() != 0 && clusterId() != offered.view().clusterId()) {
           throw new IOException("the copied ledger is another cluster's");

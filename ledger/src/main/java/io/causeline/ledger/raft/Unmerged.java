@@ -28,7 +28,7 @@ public record Unmerged(long sharedThrough, long committedEntries) {
       throws IOException, RocksDBException {
     Position marked = folder.marked();
     Position end;
-    try (Store whole = new Store(copy, false)) {
+    try (Store whole = Store.ofCopy(copy)) {
       Position applied = whole.summary().applied();
       long generation = applied.generation();
       // A starting state may hold entries that no majority ever had.

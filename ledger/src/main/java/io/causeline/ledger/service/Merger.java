@@ -120,7 +120,7 @@ final class Merger {
     var findings = new ReturningFindings(this::store);
     if (Files.isDirectory(copy)) {
       Unmerged parting = Unmerged.read(copy);
-      try (Store store = new Store(copy, false)) {
+      try (Store store = Store.ofCopy(copy)) {
         handIn(store.givenUpBy(ledger.archive().proven(), parting.committedEntries()), compiler);
         findings.addFrom(store, parting.sharedThrough(), ledger.archive().proven());
       }

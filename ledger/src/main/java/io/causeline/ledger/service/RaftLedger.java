@@ -395,6 +395,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public void askWhoRuns(Predicate<String> runs) {
+    supervisor.askWhoRuns(runs);
+  }
+
+  @Override
   public void resign() {
     leading.after(0, supervisor.leadWatch()::resign);
   }

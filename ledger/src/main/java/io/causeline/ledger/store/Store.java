@@ -77,6 +77,11 @@ public final class Store implements AutoCloseable {
     this(new Database(dir, create));
   }
 
+  /** For a copy that shares its files with another store. */
+  public static Store ofCopy(Path dir) throws RocksDBException {
+    return new Store(new Database(dir, Database.Use.PREPARE));
+  }
+
   private Store(Database database) {
     this.database = database;
     state = database.read(State::new);
@@ -87,7 +92,11 @@ public final class Store implements AutoCloseable {
 
   /** Opens a store and checks every block of it. */
   public static Store verified(Path dir) throws RocksDBException {
-    Database database = new Database(dir, false);
+    return verified(dir, Database.Use.SERVE);
+  }
+
+  public static Store verified(Path dir, Database.Use use) throws RocksDBException {
+    Database database = new Database(dir, use);
     try {
       database.verify();
       return new Store(database);

@@ -38,7 +38,7 @@ class EnlistingTest {
   }
 
   private static Proposal recover(ReplicaStatus... answers) {
-    return requireNonNull(Recovery.plan(List.of(answers), 0).proposal());
+    return requireNonNull(Recovery.plan(List.of(answers), absent -> false, 0).proposal());
   }
 
   private static ReplicaStatus intact(String name) {

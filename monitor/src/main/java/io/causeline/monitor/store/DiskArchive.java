@@ -98,7 +98,7 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
   public Room room() {
     long free = folder.toFile().getUsableSpace();
     long reserve = DiskRoom.bytesToLeave(folder);
-    long spare = free - 2 * reserve;
+    long spare = free - DiskRoom.bytesLeftByArchive(folder);
     // Room that was made for the ledger is none to fetch old slices into.
     return new Room(claim.isMade() ? Math.min(0, spare) : spare, free > reserve + reserve / 4);
   }

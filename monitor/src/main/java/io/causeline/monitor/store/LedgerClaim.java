@@ -10,14 +10,15 @@ import java.util.function.LongSupplier;
 public final class LedgerClaim {
   static final long LASTING_MICROS = 3 * Timing.PROMISE;
 
-  /** The ledger wants nothing between two tries, and that is still the same want. */
+  /** The ledger may want nothing between two tries, and that is still the same want. */
   private static final long BETWEEN_TRIES_MICROS = Timing.PROMISE;
 
   private final LongSupplier wanted;
   private final LongSupplier monotonic;
   private boolean lacks;
   private long lacksSince;
-  private long lackedAt;
+  private boolean pauses;
+  private long pausesSince;
 
   /** {@code wanted} gives how many bytes should be free, or 0 while no copy is due. */
   public LedgerClaim(LongSupplier wanted, LongSupplier monotonic) {
@@ -33,15 +34,15 @@ public final class LedgerClaim {
   synchronized long owedBytes(long freeBytes) {
     long want = wanted.getAsLong();
     long now = monotonic.getAsLong();
+    pausesSince = pauses ? pausesSince : now;
+    pauses = want == 0;
     if (want <= freeBytes) {
-      lacks &= want == 0;
+      // Only a pause that was seen ends the want. On starved cores, calls may be far apart.
+      lacks &= pauses && now - pausesSince <= BETWEEN_TRIES_MICROS;
       return 0;
     }
-    if (!lacks || now - lackedAt > BETWEEN_TRIES_MICROS) {
-      lacksSince = now;
-    }
+    lacksSince = lacks ? lacksSince : now;
     lacks = true;
-    lackedAt = now;
     return now - lacksSince >= LASTING_MICROS ? want - freeBytes : 0;
   }
 }

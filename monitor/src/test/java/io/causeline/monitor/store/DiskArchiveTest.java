@@ -67,6 +67,16 @@ class DiskArchiveTest {
     assertThat(volume).doesNotExist();
   }
 
+  @Test
+  void aWantLastsThoughTheArchiveSeldomGetsToLook() {
+    wanted = 100;
+    assertThat(claim.owedBytes(40)).isZero();
+    micros += 16_000_000;
+    assertThat(claim.owedBytes(40)).isZero();
+    micros += 16_000_000;
+    assertThat(claim.owedBytes(40)).isEqualTo(60);
+  }
+
   private void want(long bytes, int seconds) throws IOException {
     wanted = bytes;
     for (int second = 0; second < seconds; second++) {
