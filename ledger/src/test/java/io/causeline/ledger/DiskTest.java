@@ -99,6 +99,34 @@ class DiskTest {
   }
 
   @Test
+  void aLeaderWithABadBlockGivesWayInsteadOfOfferingItForEver() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      int leader = cluster.leader();
+      cluster.get(leader).submit(Samples.reports(0, 2_000)).get();
+      for (int other : List.of((leader + 1) % 5, (leader + 2) % 5)) {
+        cluster.stop(other);
+        cluster.wipe(other);
+        cluster.start(other);
+        cluster.awaitReady();
+        // The first copy has made the leader write its tables.
+        if (other == (leader + 1) % 5) {
+          TestCluster.damage(cluster.dir(leader), file -> file.toString().endsWith(".sst"));
+        }
+      }
+      cluster.await("the leader has a whole store again", () -> servesAll(cluster, 2_000));
+    }
+  }
+
+  private static boolean servesAll(TestCluster cluster, int reports) {
+    try {
+      cluster.assertAllServe(reports);
+      return true;
+    } catch (RuntimeException notYet) {
+      return false;
+    }
+  }
+
+  @Test
   void aClaimOfRoomStandsForAsLongAsTheRoomLacks() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
       cluster.stop(2);

@@ -73,10 +73,12 @@ public final class Database implements AutoCloseable {
     }
 
     public boolean isDamage() {
-      return getCause() instanceof RocksDBException it
-          && it.getStatus() != null
-          && it.getStatus().getCode() == Status.Code.Corruption;
+      return getCause() instanceof RocksDBException it && Database.isDamage(it);
     }
+  }
+
+  public static boolean isDamage(RocksDBException failure) {
+    return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Corruption;
   }
 
   private interface Call<T> {

@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What the reports of one bug share: the last of the trigger's causes, with no ids or values. */
 public final class ChainShape {
-  private static final int EVENTS_MAX = 6;
+  public static final int EVENTS_MAX = 6;
   private static final String AFTER_IT = ", after it";
 
   private ChainShape() {}
 
   /** The causes in order, ending with the trigger. */
   static List<String> of(Report report) {
+    return causesOf(report, EVENTS_MAX);
+  }
+
+  static List<String> causesOf(Report report, int most) {
     Map<String, Event> events = new HashMap<>();
     report.events().forEach(event -> events.put(event.id(), event));
     Map<String, Event> causes = new HashMap<>();
@@ -42,7 +46,7 @@ public final class ChainShape {
     }
     List<String> shape = new ArrayList<>();
     Event event = events.get(report.trigger());
-    for (; event != null && shape.size() < EVENTS_MAX; event = causes.get(event.id())) {
+    for (; event != null && shape.size() < most; event = causes.get(event.id())) {
       shape.add(describe(event));
     }
     Collections.reverse(shape);

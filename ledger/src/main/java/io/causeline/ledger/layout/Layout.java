@@ -77,6 +77,8 @@ public final class Layout {
   /** Goes before each index's key, for the same index of suspects. */
   public static final String OF_SUSPECTS = "suspects/";
 
+  private static final int CAUSES_KEPT = 48;
+
   private static final long INDEX_KEY_BYTES = 45;
 
   /**
@@ -177,6 +179,9 @@ public final class Layout {
    *     may be of another clause that had the same number
    * @param fingerprintAt when that report was settled, or 0
    * @param wording the clause's text with no white space. It stands in for a fingerprint in marks
+   * @param madeIn the format under which its first report came; 0 before format 14
+   * @param causes as its shape, but further back, for the report that gave the wording. Marks of an
+   *     earlier format are compared with these
    */
   public record StoredGroup(
       String rule,
@@ -186,7 +191,9 @@ public final class Layout {
       long count,
       @Nullable String fingerprint,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fingerprintAt,
-      @Nullable String wording) {
+      @Nullable String wording,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int madeIn,
+      @Nullable List<String> causes) {
     public static StoredGroup emptyLike(Report example) {
       return new StoredGroup(
           example.rule(),
@@ -196,22 +203,35 @@ public final class Layout {
           0,
           null,
           0,
+          null,
+          0,
           null);
+    }
+
+    public StoredGroup madeIn(int format) {
+      return new StoredGroup(
+          rule, clause, shape, matches, count, fingerprint, fingerprintAt, wording, format, causes);
+    }
+
+    public StoredGroup shapedAs(List<String> itsShape, List<String> itsMatches) {
+      return new StoredGroup(
+          rule, clause, itsShape, itsMatches, count, fingerprint, fingerprintAt, wording, madeIn, causes);
     }
 
     public StoredGroup plus(long reports) {
       return new StoredGroup(
-          rule, clause, shape, matches, count + reports, fingerprint, fingerprintAt, wording);
+          rule, clause, shape, matches, count + reports, fingerprint, fingerprintAt, wording, madeIn, causes);
     }
 
     public StoredGroup ofClause(@Nullable String print, long at) {
       return new StoredGroup(
-          rule, clause, shape, matches, count, print, print == null ? 0 : at, wording);
+          rule, clause, shape, matches, count, print, print == null ? 0 : at, wording, madeIn, causes);
     }
 
     public StoredGroup wordedAs(Report report) {
       String text = report.clauseText().replaceAll("\\s", "");
-      return new StoredGroup(rule, clause, shape, matches, count, fingerprint, fingerprintAt, text);
+      List<String> further = madeIn == 0 ? null : ChainShape.causesOf(report, CAUSES_KEPT);
+      return new StoredGroup(rule, clause, shape, matches, count, fingerprint, fingerprintAt, text, madeIn, further);
     }
   }
 

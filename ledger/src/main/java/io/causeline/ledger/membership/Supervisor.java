@@ -441,6 +441,10 @@ public final class Supervisor implements AutoCloseable {
       throw new IOException(ending);
     }
 
+    String damage = replica.damage();
+    if (damage != null && othersCanGoOn(current)) {
+      throw new IOException("the ledger's database is damaged, and is checked again: " + damage);
+    }
     replica.reclaim();
     boolean votes = replica.membership().voters().contains(current.self());
     if (votes && current.leader() != null) {
@@ -465,6 +469,13 @@ public final class Supervisor implements AutoCloseable {
     } else {
       regroup(current, votes);
     }
+  }
+
+  /** Until then, a store with a bad block is better than none. */
+  private boolean othersCanGoOn(RaftInstance current) {
+    List<Voter> voters = replica.membership().voters();
+    List<Voter> others = voters.stream().filter(it -> !it.equals(current.self())).toList();
+    return Survey.running(others, peers).join().size() > voters.size() / 2;
   }
 
   /** In a group, but with no leader or no vote. */

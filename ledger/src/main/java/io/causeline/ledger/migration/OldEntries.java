@@ -165,6 +165,11 @@ public final class OldEntries {
     return entryFormat >= 14;
   }
 
+  /** The format that a new group notes, so that marks of earlier ones can be matched to it. */
+  public static int formatOfNewGroups(int entryFormat) {
+    return entryFormat >= 14 ? entryFormat : 0;
+  }
+
   /**
    * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
    */

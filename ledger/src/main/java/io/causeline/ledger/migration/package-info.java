@@ -6,6 +6,7 @@
  * <ul>
  *   <li>{@code OldEntries}: entries that are still in a Raft log.
  *   <li>{@code OldUnmerged}: the file in which format 13 kept what a recovery had given up.
+ *   <li>{@code OldShapes}: marks on groups whose chains an earlier agent recorded.
  *   <li>{@code OldHead}: counts and sizes of formats 1 and 2.
  *   <li>{@code OldRules} and {@code OldGaps}: what format 1 left unfinished. Both mend it by an
  *       ordinary write.

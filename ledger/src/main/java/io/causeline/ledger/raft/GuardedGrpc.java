@@ -1,5 +1,8 @@
 package io.causeline.ledger.raft;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -68,7 +71,11 @@ public final class GuardedGrpc implements RpcType {
     /** Bounds what waits for a disk that hangs. */
     private static final int UNANSWERED_MAX = 8;
 
+    /** A leader that can go on sends entries after one or two. */
+    private static final int VAIN_NOTICES_MAX = 20;
+
     private final RaftServer server;
+    private final AtomicInteger vainNotices = new AtomicInteger();
     private final List<Append> unanswered = new ArrayList<>();
     private final VoteAnswers voteAnswers;
 
@@ -83,17 +90,43 @@ public final class GuardedGrpc implements RpcType {
           && arguments[0] instanceof AppendEntriesRequestProto request) {
         voteAnswers.onCallFromLeader();
         finishCopy(request);
+        if (request.getEntriesCount() > 0) {
+          vainNotices.set(0);
+        }
         return request.getEntriesCount() > 0 ? append(request) : server.appendEntriesAsync(request);
       }
       if (method.getName().equals("requestVote")
           && arguments[0] instanceof RequestVoteRequestProto request) {
         return voteAnswers.answer(request, groupOf(request.getServerRequest()));
       }
+      if (method.getName().equals("installSnapshot")
+          && arguments[0] instanceof InstallSnapshotRequestProto notice) {
+        return takeNotice(notice);
+      }
       try {
         return method.invoke(server, arguments);
       } catch (InvocationTargetException e) {
         throw e.getCause();
       }
+    }
+
+    /**
+     * A leader whose log begins just after this store may not know the term before it. It then
+     * sends notices in place of entries for ever, and Ratis answers that no copy is needed. So a
+     * notice that keeps coming is taken to begin one entry later, which does need a copy.
+     */
+    private InstallSnapshotReplyProto takeNotice(InstallSnapshotRequestProto notice)
+        throws IOException {
+      InstallSnapshotRequestProto.Builder taken = notice.toBuilder();
+      if (vainNotices.get() >= VAIN_NOTICES_MAX) {
+        var first = taken.getNotificationBuilder().getFirstAvailableTermIndexBuilder();
+        first.setIndex(first.getIndex() + 1);
+      }
+      InstallSnapshotReplyProto reply = server.installSnapshot(taken.build());
+      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+        vainNotices.incrementAndGet();
+      }
+      return reply;
     }
 
     /**

@@ -82,6 +82,7 @@ public final class PeerCalls implements AutoCloseable {
     STRETCHES(30_000),
     ROWS(30_000),
     HOLD(2_000),
+    DOUBT(2_000),
     RELEASE(2_000);
 
     private final long timeoutMillis;

@@ -1,5 +1,6 @@
 package io.causeline.ledger.raft;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
@@ -64,6 +65,18 @@ public final class Replica implements AutoCloseable {
   private @Nullable Store store;
   private volatile Store.@Nullable Summary summary;
 
+  private volatile @Nullable String damage;
+  private final AtomicBoolean checking = new AtomicBoolean();
+
+  /** The store that was offered fails its checks. */
+  static final class DamagedCopy extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DamagedCopy(Exception cause) {
+      super("the copied ledger cannot be opened: " + cause.getMessage(), cause);
+    }
+  }
+
   public Replica(DataFolder folder, Consumer<Store.Summary> onChange) {
     this.folder = folder;
     this.onChange = onChange;
@@ -116,6 +129,40 @@ public final class Replica implements AutoCloseable {
       }
       LOG.warn("{} is damaged and is set aside: {}", dir, e.getMessage());
       folder.setStoreAside();
+    }
+  }
+
+  /** What a read has found to be damaged in the open store, if anything. */
+  public @Nullable String damage() {
+    return damage;
+  }
+
+  /** Reads every block while the store goes on serving, unless that is under way. */
+  void lookForDamage() {
+    if (checking.compareAndSet(false, true)) {
+      RaftInstance.BLOCKING_CALLS.execute(
+          () -> {
+            try {
+              checkACopy();
+            } catch (IOException | RuntimeException e) {
+              LOG.warn("the ledger's database could not be checked: {}", e.getMessage());
+            } finally {
+              checking.set(false);
+            }
+          });
+    }
+  }
+
+  private void checkACopy() throws IOException {
+    Path copy = copy();
+    try {
+      Store.verified(copy, Database.Use.READ).close();
+    } catch (RocksDBException e) {
+      if (Database.isDamage(e)) {
+        damage = e.getMessage();
+      }
+    } finally {
+      FileUtils.deleteFully(copy);
     }
   }
 
@@ -196,7 +243,7 @@ public final class Replica implements AutoCloseable {
         lock.unlock();
       }
     } catch (RocksDBException | Format.TooNew e) {
-      throw new IOException("the copied ledger cannot be opened: " + e.getMessage(), e);
+      throw new DamagedCopy(e);
     }
   }
 
@@ -341,6 +388,11 @@ public final class Replica implements AutoCloseable {
         throw new UnavailableException("this monitor has no copy of the ledger open");
       }
       return action.apply(store);
+    } catch (Database.Failure e) {
+      if (e.isDamage()) {
+        damage = e.getMessage();
+      }
+      throw e;
     } finally {
       lock.unlock();
     }
@@ -355,6 +407,7 @@ public final class Replica implements AutoCloseable {
         store.close();
       }
       store = next;
+      damage = null;
       summary = after;
     } finally {
       lock.unlock();

@@ -88,12 +88,12 @@ public final class StoreOffers implements AutoCloseable {
         Call.STRETCHES,
             request -> {
               var wanted = Codec.read(request, StretchesWanted.class);
-              return use(wanted.offer()).ask(it -> Stretch.of(it, wanted.from()));
+              return ask(wanted.offer(), it -> Stretch.of(it, wanted.from()));
             },
         Call.ROWS,
             request -> {
               var wanted = Codec.read(request, RowsWanted.class);
-              return use(wanted.offer()).ask(it -> wanted.stretch().rowsIn(it));
+              return ask(wanted.offer(), it -> wanted.stretch().rowsIn(it));
             },
         Call.HOLD,
             request -> {
@@ -102,6 +102,11 @@ public final class StoreOffers implements AutoCloseable {
               if (held != null) {
                 held.usedAtNanos = System.nanoTime();
               }
+              return PeerCalls.NOTHING;
+            },
+        Call.DOUBT,
+            request -> {
+              replica.lookForDamage();
               return PeerCalls.NOTHING;
             },
         Call.RELEASE,
@@ -140,6 +145,15 @@ public final class StoreOffers implements AutoCloseable {
         id,
         held.files.stream().map(file -> file.getFileName().toString()).toList(),
         DataFolder.bytesIn(held.dir));
+  }
+
+  private byte[] ask(String id, Function<Database, Object> query) throws IOException {
+    try {
+      return use(id).ask(query);
+    } catch (Database.Failure e) {
+      replica.lookForDamage();
+      throw e;
+    }
   }
 
   private Held use(String id) throws IOException {

@@ -139,6 +139,10 @@ public final class StoreTransfer {
         replica.adopt(copy, meanwhile);
         ownIsDamaged = false;
         return true;
+      } catch (Replica.DamagedCopy e) {
+        // The other monitor may never have read that block, and would offer it again and again.
+        var told = peers.call(address, Call.DOUBT, PeerCalls.NOTHING);
+        throw e;
       } finally {
         signs.shutdownNow();
         if (copy != null) {

@@ -25,8 +25,8 @@ final class DeletedReturns {
     this.writing = writing;
   }
 
-  void add(PackedReport report) {
-    writing.put(Layout.deletedReturn(report.id()), shapeOf(report));
+  void add(PackedReport report, StoredGroup group) {
+    writing.put(Layout.deletedReturn(report.id()), shapeOf(report, group.madeIn()));
     WaitingReports.add(report.id(), now, writing);
   }
 
@@ -35,7 +35,7 @@ final class DeletedReturns {
     String key = Layout.deletedReturn(stated.id());
     Shape known = writing.get(key, Shape.class);
     if (known != null) {
-      Shape next = shapeOf(stated);
+      Shape next = shapeOf(stated, known.group.madeIn());
       if (ChainShape.mayGrow(known.group, next.group)) {
         writing.put(key, new Shape(next.group, known.settledAt));
       }
@@ -53,9 +53,9 @@ final class DeletedReturns {
     }
   }
 
-  private static Shape shapeOf(PackedReport packed) {
+  private static Shape shapeOf(PackedReport packed, int madeIn) {
     Report report = packed.unpack();
-    StoredGroup group = StoredGroup.emptyLike(report).wordedAs(report);
+    StoredGroup group = StoredGroup.emptyLike(report).madeIn(madeIn).wordedAs(report);
     return new Shape(
         group.ofClause(packed.clauseFingerprint(), packed.settledAt()), packed.settledAt());
   }

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.migration.OldShapes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.RefusedException;
@@ -49,7 +50,12 @@ record GroupMarks(List<Marked> all) {
       String note,
       long returns,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> candidates) {
+    /** A mark of an earlier release also holds for the groups that its bug has come to have. */
     private boolean isAbout(StoredGroup other) {
+      return admitsClauseOf(other) && ChainShape.isSameBug(OldShapes.restated(group, other), other);
+    }
+
+    private boolean isOwnOf(StoredGroup other) {
       return admitsClauseOf(other) && ChainShape.isSameBug(group, other);
     }
 
@@ -168,7 +174,7 @@ record GroupMarks(List<Marked> all) {
 
   /** A report's group, with all that these marks need in order to tell its clause. */
   StoredGroup described(StoredGroup group, PackedReport report) {
-    return all.stream().anyMatch(mark -> mark.group.fingerprint() == null)
+    return all.stream().anyMatch(mark -> mark.group.fingerprint() == null || mark.group.madeIn() < group.madeIn())
         ? group.wordedAs(report.unpack())
         : group;
   }
@@ -182,7 +188,7 @@ record GroupMarks(List<Marked> all) {
     var bare = new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0, null);
     Marked next = completed(bare, rules, head, writing);
     List<Marked> all = new ArrayList<>(of(group.rule(), rules, head, writing).all);
-    boolean endsOwnMark = all.removeIf(old -> old.isAbout(next.group)) && exact;
+    boolean endsOwnMark = all.removeIf(old -> wish.state() == null ? old.isAbout(next.group) : old.isOwnOf(next.group)) && exact;
     all.removeIf(old -> old.hasEnded(now));
     if (OldEntries.endsStaleMarks(head.entryFormat)) {
       all.removeIf(old -> old.isEndedBy(wish, endsOwnMark));
@@ -276,7 +282,10 @@ record GroupMarks(List<Marked> all) {
   }
 
   private Optional<Marked> about(StoredGroup group) {
-    return all.stream().filter(marked -> marked.isAbout(group)).findAny();
+    return all.stream()
+        .filter(marked -> marked.isOwnOf(group))
+        .findAny()
+        .or(() -> all.stream().filter(marked -> marked.isAbout(group)).findFirst());
   }
 
   /** What a group's own mark makes of one of its reports. */
@@ -291,7 +300,7 @@ record GroupMarks(List<Marked> all) {
             marked ->
                 such.test(marked.triage(settledAt, now))
                     && marked.admitsClauseOf(group)
-                    && ChainShape.mayGrow(group, marked.group));
+                    && ChainShape.mayGrow(group, OldShapes.restated(marked.group, group)));
   }
 
   GroupMarks plusReturns(StoredGroup group, int reports) {

@@ -136,7 +136,7 @@ final class ReportWriter {
     }
     if (OldEntries.keepsMarksToTheirBugs(head.entryFormat)
         && triage.mayProveAReturn(groupOf(old), old)) {
-      returns.add(old.asPacked());
+      returns.add(old.asPacked(), groupOf(old));
     }
     writing.delete(Layout.report(id));
     furtherKeys.delete(id);
@@ -166,7 +166,10 @@ final class ReportWriter {
   private StoredGroup joinGroup(PackedReport report) {
     String key = Layout.GROUPS + report.group();
     StoredGroup group = writing.get(key, StoredGroup.class);
-    StoredGroup joined = (group == null ? StoredGroup.emptyLike(report.unpack()) : group).plus(1);
+    if (group == null) {
+      group = StoredGroup.emptyLike(report.unpack()).madeIn(OldEntries.formatOfNewGroups(head.entryFormat));
+    }
+    StoredGroup joined = group.plus(1);
     StoredGroup own = joined.ofClause(report.clauseFingerprint(), report.settledAt());
     writing.put(key, own.fingerprintAt() >= joined.fingerprintAt() ? own : joined);
     return own;
