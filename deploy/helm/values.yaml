@@ -13,8 +13,9 @@ secrets:
 monitors:
   # Later, follow a rise with `causeline monitors add`, and precede a fall with `monitors remove`.
   count: 5
-  # `helm install` founds a cluster if no disk has one. If you apply `helm template`, turn it off afterwards.
-  init: true
+  # Only for the first `helm install`, on its command line: it founds a cluster if no disk has one.
+  # Off, monitors whose volumes come up empty wait, and do not start afresh without their reports.
+  init: false
   cpu: 4
   memory: 16Gi
   storage: 100Gi

@@ -74,12 +74,14 @@ def check_values() -> None:
     for value, cause in {
         "monitors.cont=5": "cont",
         "monitors.count=41": "count",
+        "applications[0].options.version=2": "version",
         "applications[4].name=new": "give the application new a variable",
         "applications[0].name=till": "two applications are named till",
         r"applications[0].options.link-hosts=a\,b": "link-hosts",
     }.items():
         refused = helm("template", "--set", value, check=False)
         expect(f"{value} is refused", (refused.returncode, cause in refused.stderr), (1, True))
+    expect("it founds no cluster unasked", "causeline-init" in helm("template").stdout, False)
     short = helm("template", "--set", "monitors.shortNames=true").stdout
     expect("short names are those of 0.5.0", '"causeline-0.causeline:7400,' in short, True)
     alerts = Path("deploy/prometheus/alerts.yml")
@@ -117,7 +119,7 @@ def install() -> None:
     }
     patch = json.dumps({"spec": {"template": {"spec": {"containers": [own]}}}})
     server.kubectl(*"-n shop patch deployment/till -p".split(), patch)
-    for line in 2 * helm("install").stdout.splitlines():
+    for line in 2 * helm("install", "--set=monitors.init=true").stdout.splitlines():
         if "deployment/tuned" in line:
             refusal = server.execute("sh", "-c", line, check=False).stdout
             expect("a variable that is in use is refused", "sets _JAVA_OPTIONS" in refusal, True)

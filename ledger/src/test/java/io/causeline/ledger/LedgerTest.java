@@ -334,6 +334,25 @@ class LedgerTest {
   }
 
   @Test
+  void aNewHashKeyIsTakenRuleByRuleAndTheOldOneNeverAgain() throws Exception {
+    var rules = Stream.of("a", "b").map(it -> new StoredRules.Definition(it, "1", List.of("c")));
+    ledger.applyRules("ab", rules.toList()).get();
+    int old = ledger.registerNode("old", "n", 7, 0).get().id();
+    ledger.setNodeStatus(old, NodeState.Status.EXITED, ledger.view().rosterTime()).get();
+    ledger.registerNode("new", "n", 9, 0).get();
+
+    ledger.switchRule("a", false).get();
+    assertThat(ledger.switchRule("a", true).get().keyPrint()).as("b has old hashes").isEqualTo(7);
+    ledger.switchRule("b", false).get();
+    assertThat(ledger.switchRule("b", true).get().keyPrint()).isEqualTo(9);
+
+    ledger.registerNode("renewed-1", "n", 7, 0).get();
+    ledger.registerNode("renewed-2", "n", 7, 0).get();
+    ledger.switchRule("a", false).get();
+    assertThat(ledger.switchRule("b", false).get().keyPrint()).isEqualTo(9);
+  }
+
+  @Test
   void progressNeverShowsAheadOfTheOversizedFindingsThatItVouchesFor() throws Exception {
     List<Report> reports = new ArrayList<>(Samples.reports(0, 900).reports());
     reports.add(Samples.report(900, 15_000));

@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The containers that should have an agent, from their start until the monitors have a node for
- * them. Only Kubernetes knows of one whose agent never reaches a monitor. Any thread may call it.
+ * The containers that should have an agent, from their start until they or their nodes
+ * have ended, since a restore can take a node away. Only Kubernetes knows of one whose agent never reaches a monitor. Any thread may call it.
  */
 final class KubernetesStarts {
   /** The chart's patch sets this variable in a container, to the name of its cluster. */
@@ -35,6 +35,9 @@ final class KubernetesStarts {
   /** A run with no node, which began no earlier than {@code since} by this machine's clock. */
   record Unjoined(String pod, ContainerRun run, Instant since) {}
 
+  /** A node of the monitors'. */
+  private record Known(Origin origin, boolean hasEnded) {}
+
   private static final class Start {
     final String pod;
     final @Nullable String machine;
@@ -42,6 +45,9 @@ final class KubernetesStarts {
     final Instant since;
     long endMillis = ContainerRun.RUNS;
     @Nullable Long awaitedSinceNanos;
+
+    /** The monitors have been told of it since they were last seen to have its node. */
+    boolean told;
 
     Start(Pod pod, long millis, Instant since) {
       this.pod = pod.getMetadata().getName();
@@ -136,32 +142,44 @@ final class KubernetesStarts {
 
   /** Those that have ended with no node, or have had their time to join. */
   synchronized List<Unjoined> due(List<Status.Node> nodes, long nanos) {
-    nodes.stream()
-        .flatMap(node -> Stream.ofNullable(node.origin()))
-        .flatMap(text -> Stream.ofNullable(Origin.parse(text)))
-        .forEach(this::forget);
+    Map<String, List<Known>> known = new HashMap<>();
+    for (Status.Node node : nodes) {
+      Origin origin = node.origin() == null ? null : Origin.parse(node.origin());
+      if (origin != null) {
+        boolean hasEnded = node.state().equals("exited") || node.state().equals("gone");
+        known.computeIfAbsent(origin.container(), any -> new ArrayList<>()).add(new Known(origin, hasEnded));
+      }
+    }
     List<Unjoined> due = new ArrayList<>();
     byContainer.forEach(
         (container, starts) -> {
-          for (Start start : starts) {
-            long since = Objects.requireNonNullElse(start.awaitedSinceNanos, nanos);
-            start.awaitedSinceNanos = since;
-            if (start.endMillis != ContainerRun.RUNS || nanos - since >= joinWait.toNanos()) {
-              due.add(new Unjoined(start.pod, runOf(container, start), start.since));
+          for (Start start : List.copyOf(starts)) {
+            ContainerRun run = runOf(container, start);
+            boolean runs = start.endMillis == ContainerRun.RUNS;
+            List<Known> own =
+                known.getOrDefault(container, List.of()).stream().filter(it -> run.has(it.origin)).toList();
+            if (own.isEmpty() && !start.told) {
+              long since = Objects.requireNonNullElse(start.awaitedSinceNanos, nanos);
+              start.awaitedSinceNanos = since;
+              if (!runs || nanos - since >= joinWait.toNanos()) {
+                due.add(new Unjoined(start.pod, run, start.since));
+              }
+            } else if (runs && own.stream().anyMatch(it -> !it.hasEnded)) {
+              start.told = false;
+              start.awaitedSinceNanos = null;
+            } else {
+              starts.remove(start);
             }
           }
         });
+    byContainer.values().removeIf(List::isEmpty);
     return due;
   }
 
-  /** The monitors know of the run that has this origin. */
-  synchronized void forget(Origin origin) {
-    String container = origin.container();
-    List<Start> starts = byContainer.get(container);
-    if (starts != null
-        && starts.removeIf(it -> runOf(container, it).has(origin))
-        && starts.isEmpty()) {
-      byContainer.remove(container);
+  /** The monitors have been told of the run that has this origin. */
+  synchronized void noteTold(Origin origin) {
+    for (Start start : byContainer.getOrDefault(origin.container(), List.of())) {
+      start.told |= runOf(origin.container(), start).has(origin);
     }
   }
 

@@ -1,5 +1,9 @@
 package io.causeline.cli.witness;
 
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.causeline.api.Refusal;
 import io.fabric8.kubernetes.api.model.Node;
 import io.fabric8.kubernetes.api.model.Pod;
@@ -63,18 +67,47 @@ final class KubernetesWatch implements AutoCloseable {
                 starts.note(pod);
               }));
     }
-    keepUp();
+    Map<ResumedWatch<?>, KubernetesClientException> failures = connect();
+    if (failures.containsKey(watches.get(0)) || failures.size() == namespaces.size()) {
+      throw refusalOf(failures.values());
+    }
   }
 
-  /** Call it every few seconds. After a refusal, the next call reads {@code ca.crt} again. */
+  /**
+   * Call it every few seconds. One watch's failure does not stop the others, since a namespace may
+   * have been deleted, and the witness's rights in it too.
+   */
   void keepUp() {
-    try {
-      watches.forEach(watch -> watch.keepUp(System.nanoTime()));
-    } catch (KubernetesClientException e) {
-      close();
-      String cause = e.getStatus() == null ? "" + e.getCause() : e.getStatus().getMessage();
-      throw Refusal.unavailable("cannot watch " + config.getMasterUrl() + ": " + cause);
+    var failures = connect();
+    if (!failures.isEmpty()) {
+      throw refusalOf(failures.values());
     }
+  }
+
+  private Map<ResumedWatch<?>, KubernetesClientException> connect() {
+    Map<ResumedWatch<?>, KubernetesClientException> failures = new LinkedHashMap<>();
+    for (ResumedWatch<?> watch : watches) {
+      try {
+        watch.keepUp(System.nanoTime());
+      } catch (KubernetesClientException e) {
+        failures.put(watch, e);
+        if (e.getStatus() == null) {
+          // The server has not answered. The next call reads ca.crt again.
+          close();
+          throw refusalOf(List.of(e));
+        }
+      }
+    }
+    return failures;
+  }
+
+  private Refusal refusalOf(Collection<KubernetesClientException> failures) {
+    String causes =
+        failures.stream()
+            .map(e -> e.getStatus() == null ? "" + e.getCause() : e.getStatus().getMessage())
+            .distinct()
+            .collect(Collectors.joining("; "));
+    return Refusal.unavailable("cannot watch " + config.getMasterUrl() + ": " + causes);
   }
 
   private KubernetesClient client() {

@@ -130,7 +130,7 @@ public final class WitnessCommand implements Callable<Integer> {
     }
     for (KubernetesStarts.Unjoined it : starts.due(status.nodes(), waitedNanos)) {
       client.expectNode(it.pod(), it.run(), Duration.between(it.since(), Instant.now()).abs());
-      starts.forget(it.run().origin());
+      starts.noteTold(it.run().origin());
       Out.line("No agent is known in the container " + it.run().container() + " of " + it.pod());
     }
     monitors = client;

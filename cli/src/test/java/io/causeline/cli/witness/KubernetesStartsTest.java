@@ -68,6 +68,19 @@ class KubernetesStartsTest {
     assertThat(due(60)).containsExactly(at(20));
   }
 
+  @Test
+  void oneThatStillRunsIsDueAgainOnceARestoreHasTakenItsNode() {
+    note("ours", RUNS);
+    String origin = new Origin("uid-1/app", "boot-1", at(12)).text();
+    nodes.add(new Status.Node(1, "shop", "silent", at(12), null, null, null, origin, null, null));
+    assertThat(due(100)).isEmpty();
+
+    nodes.clear();
+
+    assertThat(due(200)).isEmpty();
+    assertThat(due(260)).containsExactly(at(0));
+  }
+
   private static Instant at(int second) {
     return Instant.parse("2027-01-01T10:00:00Z").plusSeconds(second);
   }

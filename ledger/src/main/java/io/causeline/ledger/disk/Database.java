@@ -205,6 +205,9 @@ public final class Database implements AutoCloseable {
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
       checkpoint.createCheckpoint(dir.toString());
     } catch (RocksDBException e) {
+      if (isDamage(e)) {
+        throw new Failure(e);
+      }
       throw new IOException(e.getMessage(), e);
     }
   }

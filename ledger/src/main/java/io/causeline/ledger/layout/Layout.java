@@ -276,6 +276,11 @@ public final class Layout {
     return "revoked/" + serial;
   }
 
+  /** The origin of the last deleted node that ran in this container. */
+  public static String forgottenIn(String container) {
+    return "forgotten-in/" + container;
+  }
+
   public static String appliesOf(String set) {
     return "set-applies/" + set;
   }

@@ -170,6 +170,16 @@ public final class OldEntries {
     return entryFormat >= 14 ? entryFormat : 0;
   }
 
+  /** Whether a hash key is retired for good, and can be so as rules are switched on one by one. */
+  public static boolean retiresHashKeys(int entryFormat) {
+    return entryFormat >= 14;
+  }
+
+  /** Whether a deleted node leaves its container's name, so that no other is taken for it. */
+  public static boolean remembersContainers(int entryFormat) {
+    return entryFormat >= 14;
+  }
+
   /**
    * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
    */

@@ -164,6 +164,10 @@ public final class Head implements Cloneable {
   /** When each revoked certificate expires, by its serial number. */
   Map<String, Long> revoked = Map.of();
 
+  /** The fingerprints of the hash keys that have been replaced, perhaps since they had leaked. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  Set<Long> retiredKeyPrints = Set.of();
+
   Membership membership = Membership.NONE;
   List<String> workers = List.of();
 

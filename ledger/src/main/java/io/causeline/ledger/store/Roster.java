@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import java.util.Set;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RefusedException;
@@ -155,15 +156,25 @@ public final class Roster {
       sharedIds = null;
       head.rosterChangedAt = head.time;
       writing.delete(Layout.NODES + id);
+      StandIns.noteForgotten(node.state(), head, writing);
     }
   }
 
+  /** Whether a node that has this hash key may have run since then. */
+  boolean mayHaveHashedWith(long keyPrint, long since, Head head) {
+    return head.forgottenNodes.mayHaveRun(since, head.time)
+        || byId.values().stream()
+            .filter(node -> node.keyPrint() == keyPrint)
+            .map(StoredNode::state)
+            .anyMatch(it -> it.status() == Status.LIVE || it.status() == Status.SILENT || it.since() >= since);
+  }
+
   /** The fingerprint of the hash key that most live nodes have. A tie goes to the one in use. */
-  long commonKeyPrint(long inUse) {
+  long commonKeyPrint(long inUse, Set<Long> retired) {
     Map<Long, Integer> holders = new HashMap<>();
     long common = inUse;
     for (StoredNode node : byId.values()) {
-      if (node.state().status() == Status.LIVE && node.keyPrint() != 0) {
+      if (node.state().status() == Status.LIVE && node.keyPrint() != 0 && !retired.contains(node.keyPrint())) {
         int count = holders.merge(node.keyPrint(), 1, Integer::sum);
         int most = holders.getOrDefault(common, 0);
         if (count > most || (count == most && node.keyPrint() == inUse)) {

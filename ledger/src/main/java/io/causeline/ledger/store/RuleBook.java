@@ -153,6 +153,15 @@ public record RuleBook(
                     && rule.clauses().stream().allMatch(clause -> clause.since() == rule.since()));
   }
 
+  /** The earliest time from which a rule that is on remembers anything. */
+  long remembersFrom() {
+    return current.rules().stream()
+        .filter(Installed::on)
+        .mapToLong(rule -> rule.clauses().stream().mapToLong(InstalledClause::installedAt).min().orElse(rule.installedAt()))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /**
    * Each change writes the whole book, so versions that ended by the time that is checked keep only
    * their numbers, times and keys.

@@ -1,5 +1,7 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.migration.OldEntries;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
 import io.causeline.report.Cause;
@@ -24,7 +26,7 @@ final class StandIns {
   static void expect(Command.ExpectNode wish, State state, Database.Writing writing) {
     Head head = state.head;
     long begunAt = Math.max(0, head.time - wish.agoMicros());
-    if (head.forgottenNodes.mayHaveRun(begunAt, head.time)
+    if (mayBeForgotten(wish.run(), begunAt, head, writing)
         || state.roster.list().stream().anyMatch(node -> isOf(wish.run(), node))) {
       return;
     }
@@ -51,6 +53,23 @@ final class StandIns {
               List.of());
       new GapWriter(head, writing).add(gap.causedBy(Cause.RAN_UNHEARD));
     }
+  }
+
+  static void noteForgotten(NodeState node, Head head, Database.Writing writing) {
+    Origin origin = parse(node.origin());
+    if (origin != null && OldEntries.remembersContainers(head.entryFormat)) {
+      writing.put(Layout.forgottenIn(origin.container()), origin.text());
+    }
+  }
+
+  /** A container that still runs is never given the benefit of the doubt. */
+  private static boolean mayBeForgotten(
+      ContainerRun run, long begunAt, Head head, Database.Source stored) {
+    if (run.endMillis() != ContainerRun.RUNS || !OldEntries.remembersContainers(head.entryFormat)) {
+      return head.forgottenNodes.mayHaveRun(begunAt, head.time);
+    }
+    Origin last = parse(stored.get(Layout.forgottenIn(run.container()), String.class));
+    return last != null && run.has(last);
   }
 
   private static boolean isOf(ContainerRun run, NodeState node) {

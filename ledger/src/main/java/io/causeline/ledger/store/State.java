@@ -271,7 +271,7 @@ public final class State {
     } else if (command instanceof Command.SwitchRule wish) {
       RuleBook next = rules.switched(wish.rule(), wish.on(), head.time);
       GroupMarks.follow(rules.current(), next.current(), head, writing);
-      install(next, gaps, writing);
+      install(next, wish.on(), gaps, writing);
     } else if (command instanceof Command.SwitchNode wish) {
       Set<String> off = new HashSet<>(head.nodesOff);
       if (wish.on() ? off.remove(wish.name()) : off.add(wish.name())) {
@@ -374,13 +374,13 @@ public final class State {
             .map(Installed::name)
             .filter(it -> next.current().tagsOf(it).alertsOthersThan(rules.current().tagsOf(it)))
             .toList();
-    install(next, gaps, writing);
+    install(next, /* switchesOn= */ false, gaps, writing);
     if (keepsAlerts && !newlyHeard.isEmpty()) {
       gaps.repeatUnended(newlyHeard);
     }
   }
 
-  private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {
+  private void install(RuleBook next, boolean switchesOn, GapWriter gaps, Database.Writing writing) {
     Map<String, RuleCounts> counts = new HashMap<>(head.counts);
     for (Installed old : rules.current().rules()) {
       Installed kept = next.find(old.name()).orElse(null);
@@ -395,15 +395,29 @@ public final class State {
       }
     }
     head.counts = Map.copyOf(counts);
-    // Hashes under two keys never match, so the key may change only where no rule could meet both.
-    boolean mayChangeKey = next.lastVersion() > rules.lastVersion() && next.startsAfresh();
-    rules =
-        mayChangeKey ? next.hashingWith(roster.commonKeyPrint(next.current().keyPrint())) : next;
+    rules = next.lastVersion() > rules.lastVersion() ? withCommonKey(next, switchesOn) : next;
     rules = rules.checkedThrough(Collections.min(head.checkedThrough));
     writing.put(Layout.RULES, rules);
     if (OldEntries.listsPeers(head.entryFormat)) {
       peers.rulesChanged(new StoredPeers(this, writing));
     }
+  }
+
+  /** Hashes under two keys never match, so the key may change only where no rule could meet both. */
+  private RuleBook withCommonKey(RuleBook next, boolean switchesOn) {
+    boolean retires = OldEntries.retiresHashKeys(head.entryFormat);
+    long inUse = next.current().keyPrint();
+    if (!next.startsAfresh()
+        && !(retires && switchesOn && !roster.mayHaveHashedWith(inUse, next.remembersFrom(), head))) {
+      return next;
+    }
+    long common = roster.commonKeyPrint(inUse, head.retiredKeyPrints);
+    if (retires && common != inUse && inUse != 0) {
+      Set<Long> retired = new HashSet<>(head.retiredKeyPrints);
+      retired.add(inUse);
+      head.retiredKeyPrints = Set.copyOf(retired);
+    }
+    return next.hashingWith(common);
   }
 
   private static Gap offGap(Installed rule, long from, @Nullable Instant to) {

@@ -71,6 +71,17 @@ class StandInsTest {
   }
 
   @Test
+  void anotherContainersForgottenNodeDoesNotHideOneThatRuns() {
+    join("other", "other/app boot 6000");
+    store.apply(new Command.SetNodeStatus(1, EXITED, store.now));
+    store.apply(new Command.Expire(List.of(), List.of(), List.of(1)));
+
+    store.apply(EXPECT);
+
+    assertThat(states()).hasSize(1);
+  }
+
+  @Test
   void oneForARunThatHasEndedIsGoneAtOnceWhateverElseHasItsPodsName() {
     store.apply(new Command.RegisterNode("the finder of an earlier run", "shop", 0, 0, null));
 
