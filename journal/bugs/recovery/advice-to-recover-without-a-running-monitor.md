@@ -1,0 +1,11 @@
+# `status` advised recovering without the one monitor that had the data
+
+**Found by** the runs of cellar-6, and again by a tester in large-ledger-never-gets-room.
+
+**How it showed.** During an upgrade, `status` at times said to run `monitors recover --without` a monitor that was up, and that alone had the upgraded data.
+
+**Cause.** A monitor counted as absent unless its ledger answered. The ledger's port was closed while it checked its database, between two instances, and on a full disk.
+
+**Fix.** The port opens before the check, and a refusal from it counts as a sign of life. So do the monitor's heartbeats. While any absent voter shows such a sign, `status` names it and gives no such advice, and `monitors recover` refuses to go without it.
+
+**Test.** `DiskTest.nobodyIsAdvisedOrAllowedToRecoverWithoutAMonitorThatRuns`. **Cost.** A monitor whose disk is dead must be stopped before a recovery without it.

@@ -1,0 +1,25 @@
+# Taking another's database without a second copy
+
+**The problem.** After a change of format or a forced recovery, all monitors but one take the proposer's database. Each kept its own meanwhile, so it needed the database's size free. An archive leaves about 325 MB, whatever that size. So all archives dropped their oldest slices at the same time, and with them every copy of some (upgrade-drops-every-copy). Three earlier fixes had tuned when they drop.
+
+| Option | Result |
+|---|---|
+| Make room in turns, and fetch the slices again between turns | A monitor with no ledger has not opened its archive, so it can neither give nor take slices. A majority must drop before the cluster serves. With two copies of a slice that still loses some, and a 50 GB database would cost 50 GB of each archive |
+| Replay only the log's tail, as after a plain restart | The proposer has applied some of those entries under the earlier release. Nothing proves that the new one does the same with them, and a forced recovery may not share the history at all |
+| Delete the own database first | For a time the reports would be on one disk |
+| **Patch hard links to the own files with the rows that differ** | Chosen. It needs room only for the difference, and is right whatever made the two differ |
+
+The other monitor cuts its rows into stretches of 128 KB, and sends their SHA-256 digests, 32 to a call. A stretch that differs is fetched whole, and only its differing rows are written. No call does work that grows with the database. Compactions are off in the copy, since each would keep the old files and the new.
+
+Files are still copied when the disk can spare that without the archive's giving way. A patch has both monitors unpack and hash every row, which is processor time that a leader should not spend needlessly.
+
+**Measured,** with three monitors on four crowded cores, one run each:
+
+| | 0.8.0 | Now |
+|---|---|---|
+| 356 MB databases, archives of 111 MB | Two archives emptied | All kept; it served after 25 s |
+| 365 MB, read at 30 MB a second | No leader after 200 s | It served after about 75 s, and all archives were kept |
+
+**What is left.** A monitor that has lost its database, or lacks much new data, still takes room from its archive. At most two voters can be in that state while reports are safe, so three copies of a slice leave one. With `--archive-copies 2`, two such monitors at once can drop both.
+
+Volumes are dropped whole, and had up to 256 MB however small the archive was. New ones have a sixteenth of what it holds, and 8 MB at least.
