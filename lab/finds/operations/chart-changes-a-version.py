@@ -18,7 +18,9 @@ if not shutil.which("helm"):
 changed = 0
 for version in "2.10", "20270110":
     written = f'"{version}"' if os.environ.get("CONTROL") == "1" else version
-    values = f"applications: [{{name: a, variable: _JAVA_OPTIONS, options: {{version: {written}}}}}]"
+    values = (
+        f"applications: [{{name: a, variable: _JAVA_OPTIONS, options: {{version: {written}}}}}]"
+    )
     words = ["helm", "template", "causeline", "deploy/helm", "-f", "-"]
     done = subprocess.run(words, input=values, text=True, capture_output=True)
     got = re.findall(r',version=([^,"]+)', done.stdout)

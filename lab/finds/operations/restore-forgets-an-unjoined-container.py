@@ -24,7 +24,10 @@ with WitnessedRig() as rig:
     rig.app("healthy", 0)
     rig.back_up(0)
     unheard = rig.start_unheard("shop", "unheard")
-    if not wait_for(lambda: rig.status()["openGaps"], 60) or "No agent" not in rig.witness_log.read_text():
+    if (
+        not wait_for(lambda: rig.status()["openGaps"], 60)
+        or "No agent" not in rig.witness_log.read_text()
+    ):
         give_up("the container had no gap before the restore")
     if CONTROL:
         rig.stop(how=signal.SIGKILL)

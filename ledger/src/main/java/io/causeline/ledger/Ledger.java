@@ -184,7 +184,9 @@ public interface Ledger extends Changes, AutoCloseable {
   /** A monitor that runs is replaced or removed only once this says yes to its name. */
   void askBeforeOneLeaves(Predicate<String> canSpare);
 
-  /** Nobody is advised, or allowed, to recover without a monitor of which this says that it runs. */
+  /**
+   * Nobody is advised, or allowed, to recover without a monitor of which this says that it runs.
+   */
   void askWhoRuns(Predicate<String> runs);
 
   /** How many bytes should be free on this disk for a copy of the database that is due, or 0. */

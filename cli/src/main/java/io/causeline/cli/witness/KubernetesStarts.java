@@ -18,12 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The containers that should have an agent, from their start until they or their nodes
- * have ended, since a restore can take a node away. Only Kubernetes knows of one whose agent never reaches a monitor. Any thread may call it.
+ * The containers that should have an agent, from their start until they or their nodes have ended,
+ * since a restore can take a node away. Only Kubernetes knows of one whose agent never reaches a
+ * monitor. Any thread may call it.
  */
 final class KubernetesStarts {
   /** The chart's patch sets this variable in a container, to the name of its cluster. */
@@ -147,7 +147,9 @@ final class KubernetesStarts {
       Origin origin = node.origin() == null ? null : Origin.parse(node.origin());
       if (origin != null) {
         boolean hasEnded = node.state().equals("exited") || node.state().equals("gone");
-        known.computeIfAbsent(origin.container(), any -> new ArrayList<>()).add(new Known(origin, hasEnded));
+        known
+            .computeIfAbsent(origin.container(), any -> new ArrayList<>())
+            .add(new Known(origin, hasEnded));
       }
     }
     List<Unjoined> due = new ArrayList<>();
@@ -157,7 +159,9 @@ final class KubernetesStarts {
             ContainerRun run = runOf(container, start);
             boolean runs = start.endMillis == ContainerRun.RUNS;
             List<Known> own =
-                known.getOrDefault(container, List.of()).stream().filter(it -> run.has(it.origin)).toList();
+                known.getOrDefault(container, List.of()).stream()
+                    .filter(it -> run.has(it.origin))
+                    .toList();
             if (own.isEmpty() && !start.told) {
               long since = Objects.requireNonNullElse(start.awaitedSinceNanos, nanos);
               start.awaitedSinceNanos = since;

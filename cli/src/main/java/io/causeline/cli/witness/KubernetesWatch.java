@@ -1,9 +1,5 @@
 package io.causeline.cli.witness;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.causeline.api.Refusal;
 import io.fabric8.kubernetes.api.model.Node;
 import io.fabric8.kubernetes.api.model.Pod;
@@ -18,7 +14,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lists and watches pods and nodes. It takes no setting from the environment. */

@@ -132,7 +132,10 @@ public final class Database implements AutoCloseable {
                     .setFilterPolicy(FILTER));
     options.setTablePropertiesCollectorFactory(List.of(COMPACT_DELETIONS));
     try {
-      db = use == Use.READ ? RocksDB.openReadOnly(options, dir.toString()) : RocksDB.open(options, dir.toString());
+      db =
+          use == Use.READ
+              ? RocksDB.openReadOnly(options, dir.toString())
+              : RocksDB.open(options, dir.toString());
     } catch (RocksDBException e) {
       options.close();
       throw e;

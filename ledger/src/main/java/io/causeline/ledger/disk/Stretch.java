@@ -100,7 +100,9 @@ public record Stretch(String from, @Nullable String end, String digest) {
       Database database, Map<String, byte[]> rows, List<String> deleted, LongConsumer before) {
     before.accept(
         deleted.stream().mapToLong(String::length).sum()
-            + rows.entrySet().stream().mapToLong(it -> it.getKey().length() + (long) it.getValue().length).sum());
+            + rows.entrySet().stream()
+                .mapToLong(it -> it.getKey().length() + (long) it.getValue().length)
+                .sum());
     Database.Writing writing = database.write();
     rows.forEach(writing::putBytes);
     deleted.forEach(writing::delete);

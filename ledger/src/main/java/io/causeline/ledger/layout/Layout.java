@@ -215,23 +215,51 @@ public final class Layout {
 
     public StoredGroup shapedAs(List<String> itsShape, List<String> itsMatches) {
       return new StoredGroup(
-          rule, clause, itsShape, itsMatches, count, fingerprint, fingerprintAt, wording, madeIn, causes);
+          rule,
+          clause,
+          itsShape,
+          itsMatches,
+          count,
+          fingerprint,
+          fingerprintAt,
+          wording,
+          madeIn,
+          causes);
     }
 
     public StoredGroup plus(long reports) {
       return new StoredGroup(
-          rule, clause, shape, matches, count + reports, fingerprint, fingerprintAt, wording, madeIn, causes);
+          rule,
+          clause,
+          shape,
+          matches,
+          count + reports,
+          fingerprint,
+          fingerprintAt,
+          wording,
+          madeIn,
+          causes);
     }
 
     public StoredGroup ofClause(@Nullable String print, long at) {
       return new StoredGroup(
-          rule, clause, shape, matches, count, print, print == null ? 0 : at, wording, madeIn, causes);
+          rule,
+          clause,
+          shape,
+          matches,
+          count,
+          print,
+          print == null ? 0 : at,
+          wording,
+          madeIn,
+          causes);
     }
 
     public StoredGroup wordedAs(Report report) {
       String text = report.clauseText().replaceAll("\\s", "");
       List<String> further = madeIn == 0 ? null : ChainShape.causesOf(report, CAUSES_KEPT);
-      return new StoredGroup(rule, clause, shape, matches, count, fingerprint, fingerprintAt, text, madeIn, further);
+      return new StoredGroup(
+          rule, clause, shape, matches, count, fingerprint, fingerprintAt, text, madeIn, further);
     }
   }
 

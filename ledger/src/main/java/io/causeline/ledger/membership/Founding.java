@@ -1,6 +1,5 @@
 package io.causeline.ledger.membership;
 
-import java.util.function.Consumer;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.disk.DataFolder;
 import io.causeline.ledger.group.Proposal;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

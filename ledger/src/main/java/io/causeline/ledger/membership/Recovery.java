@@ -55,14 +55,17 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
   }
 
   /** Refuses the operator's list of lost monitors unless the cluster can go on without them. */
-  static void requirePossibleWithout(List<String> lost, List<ReplicaStatus> answers, Predicate<Voter> isUp) {
+  static void requirePossibleWithout(
+      List<String> lost, List<ReplicaStatus> answers, Predicate<Voter> isUp) {
     Set<String> silent = Membership.names(ReplicaStatus.best(answers).voters());
     for (String name : lost) {
       if (!silent.contains(name)) {
         throw new RefusedException(name + " is not one of the voters " + String.join(", ", silent));
       }
       if (answers.stream().anyMatch(one -> one.self().name().equals(name))
-          || ReplicaStatus.best(answers).voters().stream().filter(isUp).anyMatch(one -> one.name().equals(name))) {
+          || ReplicaStatus.best(answers).voters().stream()
+              .filter(isUp)
+              .anyMatch(one -> one.name().equals(name))) {
         throw new RefusedException(name + " is up, so the cluster cannot go on without it");
       }
     }
@@ -79,7 +82,10 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
   }
 
   private static Recovery plan(
-      List<ReplicaStatus> answers, @Nullable List<String> givenUp, Predicate<Voter> isUp, long wallMillis) {
+      List<ReplicaStatus> answers,
+      @Nullable List<String> givenUp,
+      Predicate<Voter> isUp,
+      long wallMillis) {
     if (answers.stream().map(ReplicaStatus::clusterId).filter(id -> id != 0).distinct().count()
         > 1) {
       return waiting(
@@ -94,7 +100,8 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     present.removeIf(one -> !absent.containsKey(one.self().name()));
     present.forEach(one -> absent.remove(one.self().name()));
     List<String> unready = absent.values().stream().filter(isUp).map(Voter::name).toList();
-    if (best.clusterId() != 0 && !Objects.requireNonNullElse(givenUp, List.of()).containsAll(unready)) {
+    if (best.clusterId() != 0
+        && !Objects.requireNonNullElse(givenUp, List.of()).containsAll(unready)) {
       return waiting(
           ("there is no majority, so nothing is acknowledged; waiting for %s. Up, but not ready to"
                   + " take part: %s. A large ledger takes a while to check; if this lasts, see its log")

@@ -1,7 +1,5 @@
 package io.causeline.ledger.membership;
 
-import java.util.function.Predicate;
-import io.causeline.ledger.raft.StoreOffers;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.DelayedTasks;
 import io.causeline.ledger.LedgerConfig;
@@ -27,6 +25,7 @@ import io.causeline.ledger.raft.PeerCalls.Call;
 import io.causeline.ledger.raft.RaftInstance;
 import io.causeline.ledger.raft.RaftMachine;
 import io.causeline.ledger.raft.Replica;
+import io.causeline.ledger.raft.StoreOffers;
 import io.causeline.ledger.raft.StoreTransfer;
 import io.causeline.ledger.raft.TailTransfer;
 import io.causeline.ledger.store.Store;
@@ -43,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -309,7 +309,10 @@ public final class Supervisor implements AutoCloseable {
     handlers.put(Call.QUERY, question -> RemoteArchive.answer(question, replica));
     handlers.put(Call.STANDING, question -> survey.answer(question, standing()));
     handlers.put(
-        Call.TAIL, request -> Objects.requireNonNull(founding).tailFor(Codec.read(request, TailTransfer.Request.class)));
+        Call.TAIL,
+        request ->
+            Objects.requireNonNull(founding)
+                .tailFor(Codec.read(request, TailTransfer.Request.class)));
     handlers.put(Call.UNHEARD, voter -> contact().answer(Codec.read(voter, Voter.class)));
     // The port is open while the store is checked, so that nobody takes this monitor for lost.
     RaftInstance next =

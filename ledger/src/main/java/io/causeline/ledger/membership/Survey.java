@@ -1,6 +1,5 @@
 package io.causeline.ledger.membership;
 
-import java.util.function.Predicate;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.group.Membership;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -12,13 +12,16 @@ import java.util.regex.Pattern;
  * thread did before for one. The application's own events stay as they were.
  */
 public final class OldShapes {
-  private static final String HAND_OVER = " (sends|receives) (null|\\((callback|completions?|task|long task)\\))";
+  private static final String HAND_OVER =
+      " (sends|receives) (null|\\((callback|completions?|task|long task)\\))";
   private static final Pattern CARRIER = Pattern.compile(".*" + HAND_OVER);
   private static final Pattern FORK_AT_A_CARRIER = Pattern.compile(" since .*" + HAND_OVER + "$");
 
   private OldShapes() {}
 
-  /** The old group in the new one's words, if it may have held the new one's report; else as it is. */
+  /**
+   * The old group in the new one's words, if it may have held the new one's report; else as it is.
+   */
   public static StoredGroup restated(StoredGroup old, StoredGroup young) {
     if (old.madeIn() >= young.madeIn()
         || !continues(old.shape(), Objects.requireNonNullElse(young.causes(), young.shape()))) {

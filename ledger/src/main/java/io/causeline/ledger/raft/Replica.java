@@ -1,13 +1,12 @@
 package io.causeline.ledger.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
 import io.causeline.ledger.disk.DataFolder;
+import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.group.Membership;
 import io.causeline.ledger.group.Position;
 import io.causeline.ledger.group.Proposal;
@@ -24,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;

@@ -1,6 +1,5 @@
 package io.causeline.ledger.raft;
 
-import java.util.List;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.disk.DataFolder;
 import io.causeline.ledger.disk.Database;
@@ -15,6 +14,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;

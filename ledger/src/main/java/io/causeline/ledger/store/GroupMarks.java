@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.migration.OldShapes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.RefusedException;
@@ -13,6 +12,7 @@ import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.layout.Layout.StoredGroup;
 import io.causeline.ledger.layout.PackedReport;
 import io.causeline.ledger.migration.OldEntries;
+import io.causeline.ledger.migration.OldShapes;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.Times;
 import io.causeline.report.Triage;
@@ -174,7 +174,9 @@ record GroupMarks(List<Marked> all) {
 
   /** A report's group, with all that these marks need in order to tell its clause. */
   StoredGroup described(StoredGroup group, PackedReport report) {
-    return all.stream().anyMatch(mark -> mark.group.fingerprint() == null || mark.group.madeIn() < group.madeIn())
+    return all.stream()
+            .anyMatch(
+                mark -> mark.group.fingerprint() == null || mark.group.madeIn() < group.madeIn())
         ? group.wordedAs(report.unpack())
         : group;
   }
@@ -188,7 +190,10 @@ record GroupMarks(List<Marked> all) {
     var bare = new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0, null);
     Marked next = completed(bare, rules, head, writing);
     List<Marked> all = new ArrayList<>(of(group.rule(), rules, head, writing).all);
-    boolean endsOwnMark = all.removeIf(old -> wish.state() == null ? old.isAbout(next.group) : old.isOwnOf(next.group)) && exact;
+    boolean endsOwnMark =
+        all.removeIf(
+                old -> wish.state() == null ? old.isAbout(next.group) : old.isOwnOf(next.group))
+            && exact;
     all.removeIf(old -> old.hasEnded(now));
     if (OldEntries.endsStaleMarks(head.entryFormat)) {
       all.removeIf(old -> old.isEndedBy(wish, endsOwnMark));

@@ -167,7 +167,9 @@ final class ReportWriter {
     String key = Layout.GROUPS + report.group();
     StoredGroup group = writing.get(key, StoredGroup.class);
     if (group == null) {
-      group = StoredGroup.emptyLike(report.unpack()).madeIn(OldEntries.formatOfNewGroups(head.entryFormat));
+      group =
+          StoredGroup.emptyLike(report.unpack())
+              .madeIn(OldEntries.formatOfNewGroups(head.entryFormat));
     }
     StoredGroup joined = group.plus(1);
     StoredGroup own = joined.ofClause(report.clauseFingerprint(), report.settledAt());

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import java.util.Set;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RefusedException;
@@ -14,6 +13,7 @@ import io.causeline.wire.Origin;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -166,7 +166,11 @@ public final class Roster {
         || byId.values().stream()
             .filter(node -> node.keyPrint() == keyPrint)
             .map(StoredNode::state)
-            .anyMatch(it -> it.status() == Status.LIVE || it.status() == Status.SILENT || it.since() >= since);
+            .anyMatch(
+                it ->
+                    it.status() == Status.LIVE
+                        || it.status() == Status.SILENT
+                        || it.since() >= since);
   }
 
   /** The fingerprint of the hash key that most live nodes have. A tie goes to the one in use. */
@@ -174,7 +178,9 @@ public final class Roster {
     Map<Long, Integer> holders = new HashMap<>();
     long common = inUse;
     for (StoredNode node : byId.values()) {
-      if (node.state().status() == Status.LIVE && node.keyPrint() != 0 && !retired.contains(node.keyPrint())) {
+      if (node.state().status() == Status.LIVE
+          && node.keyPrint() != 0
+          && !retired.contains(node.keyPrint())) {
         int count = holders.merge(node.keyPrint(), 1, Integer::sum);
         int most = holders.getOrDefault(common, 0);
         if (count > most || (count == most && node.keyPrint() == inUse)) {

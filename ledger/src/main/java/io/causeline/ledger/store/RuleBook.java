@@ -157,7 +157,12 @@ public record RuleBook(
   long remembersFrom() {
     return current.rules().stream()
         .filter(Installed::on)
-        .mapToLong(rule -> rule.clauses().stream().mapToLong(InstalledClause::installedAt).min().orElse(rule.installedAt()))
+        .mapToLong(
+            rule ->
+                rule.clauses().stream()
+                    .mapToLong(InstalledClause::installedAt)
+                    .min()
+                    .orElse(rule.installedAt()))
         .min()
         .orElse(Long.MAX_VALUE);
   }

@@ -1,9 +1,9 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.migration.OldEntries;
-import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

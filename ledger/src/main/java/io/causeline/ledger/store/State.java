@@ -380,7 +380,8 @@ public final class State {
     }
   }
 
-  private void install(RuleBook next, boolean switchesOn, GapWriter gaps, Database.Writing writing) {
+  private void install(
+      RuleBook next, boolean switchesOn, GapWriter gaps, Database.Writing writing) {
     Map<String, RuleCounts> counts = new HashMap<>(head.counts);
     for (Installed old : rules.current().rules()) {
       Installed kept = next.find(old.name()).orElse(null);
@@ -403,12 +404,16 @@ public final class State {
     }
   }
 
-  /** Hashes under two keys never match, so the key may change only where no rule could meet both. */
+  /**
+   * Hashes under two keys never match, so the key may change only where no rule could meet both.
+   */
   private RuleBook withCommonKey(RuleBook next, boolean switchesOn) {
     boolean retires = OldEntries.retiresHashKeys(head.entryFormat);
     long inUse = next.current().keyPrint();
     if (!next.startsAfresh()
-        && !(retires && switchesOn && !roster.mayHaveHashedWith(inUse, next.remembersFrom(), head))) {
+        && !(retires
+            && switchesOn
+            && !roster.mayHaveHashedWith(inUse, next.remembersFrom(), head))) {
       return next;
     }
     long common = roster.commonKeyPrint(inUse, head.retiredKeyPrints);

@@ -68,7 +68,8 @@ class StretchTest {
     Map<String, String> rows = new TreeMap<>();
     return database.read(
         reading -> {
-          reading.ascend("", "", (key, value) -> rows.put(key, HexFormat.of().formatHex(value)) == null);
+          reading.ascend(
+              "", "", (key, value) -> rows.put(key, HexFormat.of().formatHex(value)) == null);
           rows.keySet().removeIf(key -> key.startsWith("write/"));
           return rows;
         });

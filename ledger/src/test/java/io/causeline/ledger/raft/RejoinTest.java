@@ -1,10 +1,10 @@
 package io.causeline.ledger.raft;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.TestCluster;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,8 +21,9 @@ class RejoinTest {
       int second = (first + 1) % 5;
       cluster.await(
           "both have applied the same entries",
-          () -> cluster.get(first).view().rosterTime() == cluster.get(second).view().rosterTime()
-              && cluster.get(first).view().reports() == 5);
+          () ->
+              cluster.get(first).view().rosterTime() == cluster.get(second).view().rosterTime()
+                  && cluster.get(first).view().reports() == 5);
       cluster.stop(first, second);
       cluster.start(first);
       cluster.awaitReady();

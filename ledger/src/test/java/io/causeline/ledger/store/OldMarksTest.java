@@ -134,7 +134,20 @@ class OldMarksTest {
     }
     String trigger = "e" + (events.size() - 1);
     return new Report(
-        Samples.id(number), "rule", 1, "never", "", Map.of(), trigger, List.of(), null, true, null,
-        time, null, events, links);
+        Samples.id(number),
+        "rule",
+        1,
+        "never",
+        "",
+        Map.of(),
+        trigger,
+        List.of(),
+        null,
+        true,
+        null,
+        time,
+        null,
+        events,
+        links);
   }
 }
