@@ -14,6 +14,7 @@ RELEASES = {
     "0.5.0": "00d70a08",
     "0.6.0": "84ec952b",
     "0.7.0": "b2315e4f",
+    "0.8.0": "92d3b95e8",
 }
 WORKLOAD_RULES = Path("lab/workload/src/main/resources/io/causeline/workload")
 

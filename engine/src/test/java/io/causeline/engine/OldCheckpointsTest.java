@@ -31,36 +31,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** New monitors start from the checkpoints that earlier releases wrote of the same scene. */
-class OldCheckpointsTest {
-  private static final String OTHERS =
-      """
-      rule once {
-        when Dock sends Release(shipment: s)
-        must not be preceded by Dock sends Release(shipment: s) within 48h
-      }
-      """;
-
-  private final Scene scene =
-      Scene.withNoSecret(new EngineConfig(256 << 20), PAID + CONFIRMED + OTHERS);
-  private final SceneStudies studies = new SceneStudies(scene, PAID + CONFIRMED + OTHERS);
-  private final Instant firstRelease = scene.now().plusSeconds(1);
-  private final Entity dock = scene.east.start("Dock", 1);
-
-  /** What each release saw before it wrote a whole checkpoint, and then its changes. */
+/** New monitors start from the checkpoints that releases before 0.8.0 wrote of the same scene. */
+class OldCheckpointsTest extends OldScene {
   OldCheckpointsTest() throws RuleException {
-    scene.pass(ofSeconds(1));
-    dock.receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7))).sends(new Release(7));
-    scene.west.start("Payment", 9).wakes().sends(new Ack(9));
-    Entity yard = scene.west.start("Yard", 1);
-    yard.receives(scene.west.start("Payment", 5).wakes().sends(new Ack(5)));
-    scene.pass(ofSeconds(5));
-    dock.receives(yard.wakes().sends("go on"));
-    scene.pass(ofMinutes(5));
-    scene.checkpoint(true);
-    dock.receives(scene.west.start("Payment", 6).wakes().sends(new Ack(6)));
-    scene.pass(ofMinutes(5));
-    scene.checkpoint(false);
+    super(Scene.withNoSecret(new EngineConfig(256 << 20), RULES));
   }
 
   /** Each old row may be that of another key, which was made to share its hash. */
@@ -143,48 +117,6 @@ class OldCheckpointsTest {
     // Its last two bytes are the copies, which are not read.
     for (int length = 0; length < whole.length - 2; length += 7) {
       assertThat(scene.adopt(partition, List.of(Arrays.copyOf(whole, length)))).isFalse();
-    }
-  }
-
-  private void upgradeFrom(String release) throws IOException {
-    scene.restartMonitors();
-    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
-      assertThat(scene.adopt(partition, stored(release, partition))).isTrue();
-    }
-  }
-
-  /** The first release's hour then ends, and that of these does not. */
-  private Instant releaseAll() {
-    scene.pass(ofMinutes(1));
-    for (int shipment = 9; shipment >= 5; shipment--) {
-      dock.wakes().sends(new Release(shipment));
-    }
-    Instant released = scene.now();
-    scene.pass(ofMinutes(55));
-    return released;
-  }
-
-  private List<String> reports() {
-    return scene.reports().stream().map(it -> it.rule() + " " + it.bindings().get("s")).toList();
-  }
-
-  private static MemoryFiles archive(String release, int monitor) throws IOException {
-    var files = new MemoryFiles();
-    String folder = "archive-" + monitor + "/";
-    try (var zip = new ZipFile("src/test/resources/checkpoints-" + release + ".zip")) {
-      for (ZipEntry file : zip.stream().filter(it -> it.getName().startsWith(folder)).toList()) {
-        byte[] bytes = zip.getInputStream(file).readAllBytes();
-        files.append(file.getName().substring(folder.length()), bytes, bytes.length);
-      }
-    }
-    return files;
-  }
-
-  private static List<byte[]> stored(String release, int partition) throws IOException {
-    try (var zip = new ZipFile("src/test/resources/checkpoints-" + release + ".zip")) {
-      return List.of(
-          zip.getInputStream(zip.getEntry(partition + ".whole")).readAllBytes(),
-          zip.getInputStream(zip.getEntry(partition + ".changes")).readAllBytes());
     }
   }
 }

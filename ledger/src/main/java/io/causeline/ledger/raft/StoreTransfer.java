@@ -133,7 +133,7 @@ public final class StoreTransfer {
             fetchFiles(copy);
           }
         } finally {
-          var released = peers.call(address, Call.RELEASE, Codec.write(offer.id()));
+          var unusedAnswer = peers.call(address, Call.RELEASE, Codec.write(offer.id()));
         }
         room.expectCopy(0);
         replica.adopt(copy, meanwhile);
@@ -141,7 +141,7 @@ public final class StoreTransfer {
         return true;
       } catch (Replica.DamagedCopy e) {
         // The other monitor may never have read that block, and would offer it again and again.
-        var told = peers.call(address, Call.DOUBT, PeerCalls.NOTHING);
+        var unusedAnswer = peers.call(address, Call.DOUBT, PeerCalls.NOTHING);
         throw e;
       } finally {
         signs.shutdownNow();
