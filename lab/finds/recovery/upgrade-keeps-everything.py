@@ -100,7 +100,11 @@ with Rig() as rig, small_disks(2 * MEGABYTES + 1600, *map(rig.data, range(3))):
     hoard = App("hoard", [*rig.java("hoard", ""), "Hoard"], rig.work / "hoard.out")
     rig.programs.append(hoard)
     hoard.wait_for("READY")
-    feed("spill", 0.1, lambda: (rig.get(0, "retention") or {}).get("reportBytes", 0) >> 20 >= MEGABYTES)
+    feed(
+        "spill",
+        0.1,
+        lambda: (rig.get(0, "retention") or {}).get("reportBytes", 0) >> 20 >= MEGABYTES,
+    )
     feed("carry", 0.02, lambda: min(megabytes("archive/*")) >= 110)
     hoard.exit()
     time.sleep(5)
@@ -133,7 +137,9 @@ with Rig() as rig, small_disks(2 * MEGABYTES + 1600, *map(rig.data, range(3))):
     time.sleep(30)
     end = time.time()
     time.sleep(OPEN_SECONDS + 20)
-    shares = [share_reported(it, rule, end) for it in (shop, job, later) for rule in ("paid", "open")]
+    shares = [
+        share_reported(it, rule, end) for it in (shop, job, later) for rule in ("paid", "open")
+    ]
     now = counts_by_group()
     demands = {
         "reports are lost": all(now.get(group, 0) >= count for group, count in groups.items()),

@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import static io.causeline.engine.Freight.CONFIRMED;
 import static io.causeline.engine.Freight.PAID;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -8,9 +7,6 @@ import static java.time.temporal.ChronoUnit.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.causeline.engine.Freight.Ack;
-import io.causeline.engine.Freight.Release;
-import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Report;
@@ -25,8 +21,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
