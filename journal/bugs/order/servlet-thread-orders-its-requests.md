@@ -16,7 +16,8 @@
 
 Three things keep what was right before:
 
-- A library's only thread may promise order. So until a pool has had a second thread, a task has an unknown past up to the end of the one before.
+- A library's only thread may promise order. So until a pool has had a second thread, its tasks stay on one strand. Only after a task that has waited, whose reply would cause all later ones, does the next start afresh with an unknown past.
+  At first every task did, but then each answer of a driver with an event loop of its own would have had an unknown past.
 - Each task still follows the thread that started its own, so a request comes after the application's start. An actor that happened to need the thread first is left out.
 - Whoever joins the thread comes after all its tasks.
 

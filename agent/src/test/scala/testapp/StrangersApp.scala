@@ -13,7 +13,7 @@ import org.apache.pekko.actor.ActorSystem
 import reactor.core.publisher.{Flux, Mono}
 import reactor.core.scheduler.Schedulers
 import scala.concurrent.duration.DurationInt
-import scala.concurrent.{ExecutionContext, Future}
+import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.util.Random
 import testlibrary.web.Filters
 import testlibrary.{Dispatchers, OwnPool}
@@ -97,7 +97,7 @@ object StrangersApp {
   /** The requests on a library's own pool come from outside. */
   private def servesRequests(shared: Shared): Unit = for (threads <- List(1, 2)) shared.play(s"unlisted-ownPool-$threads") {
     val (started, pool, heard) = (shared.mark(), new OwnPool(threads), new Marks(shared))
-    val handler: Runnable = () => heard.add()
+    val handler: Runnable = () => { Await.result(Future(shared.mark())(ExecutionContext.global), shared.patience); heard.add() }
     val requests = List.fill(Flows) { pool.execute(Filters.request(java.util.List.of(handler, handler))); (heard.next(), heard.next()) }
     val afterAll = shared.step { pool.close(); shared.mark() }
     for (((first, last), at) <- requests.zipWithIndex) {
@@ -123,13 +123,14 @@ object StrangersApp {
   /** What a library does promise stays ordered: the tasks of one worker, and of a scheduler that has one thread. */
   private def keepsItsOwnOrder(shared: Shared): Unit = {
     val (reactors, rxs) = (Schedulers.parallel.createWorker(), Rx.computation.createWorker())
-    val newThread = Rx.newThread.createWorker()
+    val (newThread, loop) = (Rx.newThread.createWorker(), shared.withNoPast(new OwnPool(1)))
     val serial = List(
       Hop("reactor-worker")(reactors.schedule(_)),
       Hop("reactor-single")(Schedulers.single.schedule(_)),
       Hop("rx3-worker")(rxs.schedule(_)),
       Hop("rx3-newThread")(newThread.schedule(_)),
       Hop("rx3-single")(Rx.single.scheduleDirect(_)),
+      Hop("unlisted-eventLoop")(loop.execute),
       Hop("unlisted-serial", isFollowed = false)(Dispatchers.onClock))
     for (hop <- serial) shared.play(hop.name) {
       val heard = new Marks(shared)

@@ -106,6 +106,9 @@ public final class Frame extends OwnCarrier {
   /** Whether this is a thread that has sent or waited, and so has a strand of its own. */
   private boolean onOwnStrand;
 
+  /** Whether it has waited for something that causes all that it does from then on. */
+  public boolean hasJoined;
+
   /** Whether an HTTP request has come in, and the application has not sent or waited since. */
   public boolean untouchedRequest;
 
@@ -680,6 +683,7 @@ public final class Frame extends OwnCarrier {
   void startAfresh() {
     turn = 0;
     onOwnStrand = false;
+    hasJoined = false;
     earlierRun = null;
     earlierTasks = null;
     deferred = null;

@@ -160,6 +160,7 @@ public final class Waits {
     long id = root ? context.stampId() : record;
     long bits = root ? context.stampBits() : tick;
     if (causes && !mixesElements(frame)) {
+      frame.hasJoined = true;
       recorder.join(context, message, id, bits);
     } else {
       recorder.waited(context, message, id, bits);

@@ -88,9 +88,13 @@ public final class TaskLoop {
       calls.open.add(place);
     } else if (Frames.isThreadIdle()) {
       calls.open.subList(at + 1, calls.open.size()).clear();
-    } else if (!calls.own.get(place) && isInPoolsLoop(calls, place)) {
-      calls.open.subList(at + 1, calls.open.size()).clear();
-      beginAnother(calls, runner != null && THREADS.get(poolOf(runner)) == SEVERAL);
+    } else if (!calls.own.get(place)) {
+      boolean hasSeveral = runner != null && THREADS.get(poolOf(runner)) == SEVERAL;
+      // A lone thread, such as an event loop, keeps its order until it has causes to pass on.
+      if ((hasSeveral || Frames.current().top().hasJoined) && isInPoolsLoop(calls, place)) {
+        calls.open.subList(at + 1, calls.open.size()).clear();
+        beginAnother(calls, hasSeveral);
+      }
     }
   }
 
@@ -106,12 +110,8 @@ public final class TaskLoop {
       Completion start = last.continuation.giving();
       calls.start = start != null && last.continuation.setUp().owner == null ? start : null;
     }
-    Completion earlier = last.earlierRun();
-    if (hasSeveralThreads) {
-      earlier = calls.start;
-    } else if (earlier == null && last.hasPast()) {
-      earlier = Completion.both(Completion.unknownNow(), calls.start);
-    }
+    Completion earlier =
+        hasSeveralThreads ? calls.start : Completion.both(Completion.unknownNow(), calls.start);
     // Whoever joins the thread comes after all its tasks.
     Pools.serve(Thread.currentThread());
     last.followRun(null);
