@@ -7,7 +7,7 @@
 **Cause.** The contract said that a read which returns no result orders nothing, and no hook saw a look.
 
 **Fix.** The contract now says that a look which finds a future done is a wait (`Looks`). That covers `isDone`, `isCompleted`, `isCancelled`, `isCompletedExceptionally`,
-`isCompletedNormally`, `isCompletedAbnormally` and `state` on the futures of the JDK, Scala and Guava, and `isAlive` and `getState` on a thread. It receives no reply, since it reads none.
+`isCompletedNormally`, `isCompletedAbnormally` and `state` on the futures of the JDK, Scala, Guava, Kafka's producer and AsyncHttpClient, and `isAlive` and `getState` on a thread. It receives no reply, since it reads none.
 
 | Option | Why not |
 |---|---|
@@ -19,7 +19,7 @@ Wrappers that pass a look on under the same name, and reflection, are passed ove
 
 **Left.** Before JDK 17.0.8 `Thread.isAlive` is native, and cannot be hooked.
 
-**Tests.** `LookScenes` in `LibrariesIT`, 17 of whose 18 scenes fail without the fix; `lab/finds/run polled-future`.
+**Tests.** `LookScenes` in `LibrariesIT`, 17 of whose 18 scenes fail without the fix; `look` in `KafkaIT`; `play-polled` in `CallsIT`; `lab/finds/run polled-future`.
 The older scenes polled in order to wait with no order. They now look through `Scene.isDone`, which stands for a library's own look, so each still tests only its own way to read.
 
 **Cost.** A look that finds a future open costs one branch. The first in a step that finds it done costs a record and a short walk of the stack.

@@ -470,6 +470,13 @@ public final class KafkaApp {
   private void waits() {
     waitBy("get", (producer, sent) -> sent.get());
     waitBy("timed get", (producer, sent) -> sent.get(1, TimeUnit.MINUTES));
+    waitBy(
+        "look",
+        (producer, sent) -> {
+          while (!sent.isDone()) {
+            Thread.sleep(1);
+          }
+        });
     waitBy("flush", (producer, sent) -> producer.flush());
     waitBy(
         "second flush",

@@ -34,6 +34,14 @@ final class PlayClientScenes(shared: Shared) extends TwoEnds(shared) {
       call.sendResponseHeaders(307, -1)
     })
     shared.play("play-retried")(sentAgainAfter(_.close()))
+    shared.play("play-polled") {
+      val response = shared.step(get.execute())
+      atServer.next()
+      val answered = markAnd(shared.take(requests).sendResponseHeaders(200, -1))
+      // The client says that it is done a moment before it completes the future inside.
+      while (!Scene.isDone(response.toCompletableFuture)) Thread.sleep(1)
+      byHeaders(answered, shared.step { require(response.isDone); shared.mark() })
+    }
     shared.play("play-streamed") {
       shared.step(get.execute(Chunks))
       val (call, _) = (shared.take(requests), atServer.next())

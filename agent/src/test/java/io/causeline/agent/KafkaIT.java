@@ -141,6 +141,7 @@ class KafkaIT {
   @CsvSource({
     "get, true",
     "timed get, true",
+    "look, true",
     "flush, true",
     "second flush, true",
     "commit, true",

@@ -1,5 +1,7 @@
 package io.causeline.agent.http;
 
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.hooks.CallsBack;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Holder;
@@ -175,6 +177,22 @@ public final class PlayHooks {
         Calls.read(future);
       }
       return null;
+    }
+  }
+
+  /** It says yes just before the future inside it is completed. */
+  @Hook(
+      in = {CLIENT + "NettyResponseFuture", PLAYS_CLIENT + "NettyResponseFuture"},
+      method = "isDone",
+      library = Library.PLAY)
+  public static final class LookAtExecution {
+    @OnMethodExit
+    public static void exit(@FieldValue("future") Future<?> inner, @Return boolean isDone) {
+      if (isDone && Looks.isDone(inner)) {
+        Looks.foundDone(inner);
+      } else if (isDone) {
+        Looks.foundEnding();
+      }
     }
   }
 

@@ -150,6 +150,16 @@ public final class KafkaHooks {
     }
   }
 
+  @Hook(in = PRODUCING + "internals.FutureRecordMetadata", method = "isDone", library = KAFKA)
+  public static final class LookAtSend {
+    @OnMethodExit
+    public static void exit(@This Holder future, @Return boolean isDone) {
+      if (isDone) {
+        AwaitSend.exit(future, null);
+      }
+    }
+  }
+
   /** Each returns only after the callbacks of all earlier sends, unless a callback calls it. */
   @Hook(
       in = PRODUCER,

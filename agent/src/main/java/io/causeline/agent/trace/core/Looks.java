@@ -41,6 +41,14 @@ public final class Looks {
     }
   }
 
+  /** The same, if its completion has not been noted yet. */
+  public static void foundEnding() {
+    Frame frame = Frames.current().top();
+    if (frame.isRecorded() && !isLibrarys()) {
+      Waits.join(frame, Completion.UNKNOWN);
+    }
+  }
+
   /** Whether the running code's look at a complete future may add to its past. */
   public static boolean counts(Object future) {
     Object note = Outcomes.get(future);
