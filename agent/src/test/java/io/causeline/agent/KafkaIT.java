@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Kafka's real client, against a mock broker. */
 @DisabledIfSystemProperty(named = "framework", matches = ".+")
 class KafkaIT {
+  private static final String COLLECTOR = "org/apache/kafka/clients/consumer/internals/FetchCollector";
+
   @SuppressWarnings("NullAway.Init")
   private static Positions run;
 
@@ -169,10 +171,16 @@ class KafkaIT {
 
   @Test
   void soHasAConsumerWhoseHookDoesNotFire(@TempDir Path patches) throws Exception {
-    Patches.renameMethod(
-        patches, "org/apache/kafka/clients/consumer/internals/FetchCollector", "fetchRecords");
+    Patches.bypassMethod(patches, COLLECTOR, "fetchRecords");
 
     playPatched(patches, "the hook Fetch does not fire");
+  }
+
+  @Test
+  void andOneThatLacksAHookedMethod(@TempDir Path patches) throws Exception {
+    Patches.renameMethod(patches, COLLECTOR, "fetchRecords");
+
+    playPatched(patches, COLLECTOR.replace('/', '.') + " has no method fetchRecords");
   }
 
   @Test

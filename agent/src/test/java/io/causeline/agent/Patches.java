@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import org.objectweb.asm.tree.ClassNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,19 @@ final class Patches {
     write(folder, type, names);
   }
 
-  /** The same for a field. */
+  /** The same, but a method of the old name stays, which nobody calls. */
+  static void bypassMethod(Path folder, String type, String method) throws IOException {
+    renameMethod(folder, type, method);
+    Path file = folder.resolve(type + ".class");
+    ClassNode code = new ClassNode();
+    new ClassReader(Files.readAllBytes(file)).accept(code, 0);
+    code.visitMethod(Opcodes.ACC_PRIVATE, method, "()V", null, null).visitInsn(Opcodes.RETURN);
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    code.accept(writer);
+    Files.write(file, writer.toByteArray());
+  }
+
+  /** As {@link #renameMethod}, for a field. */
   static void renameField(Path folder, String type, String field) throws IOException {
     write(folder, type, new SimpleRemapper(Opcodes.ASM9, type + "." + field, "renamed"));
   }
