@@ -23,7 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Kafka's real client, against a mock broker. */
 @DisabledIfSystemProperty(named = "framework", matches = ".+")
 class KafkaIT {
-  private static final String COLLECTOR = "org/apache/kafka/clients/consumer/internals/FetchCollector";
+  private static final String COLLECTOR =
+      "org/apache/kafka/clients/consumer/internals/FetchCollector";
 
   @SuppressWarnings("NullAway.Init")
   private static Positions run;

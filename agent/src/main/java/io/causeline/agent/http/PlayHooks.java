@@ -1,13 +1,12 @@
 package io.causeline.agent.http;
 
-import io.causeline.agent.weave.Advice.Return;
-import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.hooks.CallsBack;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Looks;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
@@ -18,6 +17,7 @@ import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import java.util.concurrent.Future;
