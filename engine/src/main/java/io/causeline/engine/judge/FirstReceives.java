@@ -16,12 +16,6 @@ final class FirstReceives {
   /** By now most keys have ended, and no slice's owner will send the witness any more. */
   private static final long SOUGHT_AFTER = Timing.PROMISE;
 
-  /**
-   * Many lack it at once only if they still lie in a mailbox, and a question for each would be in
-   * vain. Those are left until half of the time for which their slices are kept, or until this age.
-   */
-  private static final long MANY_SOUGHT_AFTER = 6 * Timing.PROMISE;
-
   private FirstReceives() {}
 
   static boolean isLacking(Row row, int cell) {
@@ -37,15 +31,6 @@ final class FirstReceives {
       return Rows.NEVER;
     } else if (row.clock(cell) + SOUGHT_AFTER > key.moment.frontier()) {
       return row.clock(cell) + SOUGHT_AFTER;
-    }
-    long frontier = key.moment.frontier();
-    long lastChance =
-        row.clock(cell) + Math.min(MANY_SOUGHT_AFTER, (frontier - key.moment.horizon()) / 2);
-    if (lastChance > frontier && !key.hasWaited) {
-      if (key.scope.earlySeeks.isSpent(frontier)) {
-        return lastChance;
-      }
-      key.scope.earlySeeks.spend(1, frontier);
     }
     Vertex receive = Effects.firstReceive(key.graph(), key.vertex(cell));
     row.words[at] = receive == null ? Stamp.UNKNOWN : receive.id;

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.budget.Effort;
 import io.causeline.engine.judge.budget.TriggerBudget;
@@ -67,6 +68,9 @@ final class Key {
 
   /** The addresses of the actors that this visit has begun to watch. */
   final LongArrayList watched = new LongArrayList();
+
+  /** The cells of the triggers that this visit has left asleep in a mailbox. */
+  final IntArrayList inMailbox = new IntArrayList(0);
 
   final RecordTypes types;
 
@@ -152,6 +156,7 @@ final class Key {
     }
 
     watched.clear();
+    inMailbox.clear();
     if (!busyIndexes.isEmpty()) {
       busyIndexes.clear();
     }

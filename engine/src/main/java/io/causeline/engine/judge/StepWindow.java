@@ -168,6 +168,7 @@ final class StepWindow {
     long address = trial.stepper().address();
     long from = earliestAfter(trial);
     if (isAnothers(trial) && key.scope.recentSteps.lastHeardBefore(address, from)) {
+      key.inMailbox.add(trial.cell);
       long length = Math.min(SLEEP_MICROS_MAX, (frontier - key.moment.horizon()) / 4);
       return sleep(address, from, Math.max(soon, frontier + length));
     }

@@ -205,7 +205,8 @@ final class Tidying {
     long soughtAt = FAR;
     NotYet asked = null;
     for (int use = 0; use < row.useCount; use++) {
-      if (slots[row.slot(use)].needsFirstReceive) {
+      // A message that still lies in a mailbox would be sought in vain.
+      if (slots[row.slot(use)].needsFirstReceive && !key.inMailbox.contains(row.cellOf(use))) {
         try {
           soughtAt = Math.min(soughtAt, FirstReceives.complete(key, row.cellOf(use)));
         } catch (NotYet question) {

@@ -29,9 +29,6 @@ public final class JudgedPartition {
   public final StepWait stepWait = new StepWait();
   public final Output output = new Output();
 
-  /** How many first receives it may seek as soon as they are overdue. */
-  public final Budget earlySeeks = new Budget(2, 4);
-
   public final ShownSuspects suspects;
 
   /** Until then it takes hops for slow, and its rows keep the paths between their events. */
