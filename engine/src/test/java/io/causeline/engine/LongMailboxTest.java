@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.causeline.engine.Freight.shipments;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -22,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a trigger costs does not grow with the time that its message lies in a mailbox. */
 class LongMailboxTest {

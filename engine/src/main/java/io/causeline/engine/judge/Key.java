@@ -1,6 +1,5 @@
 package io.causeline.engine.judge;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.budget.Effort;
 import io.causeline.engine.judge.budget.TriggerBudget;
@@ -35,6 +34,7 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
