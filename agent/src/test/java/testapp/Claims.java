@@ -104,6 +104,11 @@ final class Claims {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is received", times + " times"));
   }
 
+  /** How many steps have this message. */
+  static void handled(Note note, int times) {
+    System.out.println(String.join("\t", "CLAIM", note.id(), "is handled", times + " times"));
+  }
+
   private static void claim(Note first, String relation, Note second) {
     System.out.println(String.join("\t", "CLAIM", first.id(), relation, second.id()));
   }

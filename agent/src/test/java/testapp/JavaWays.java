@@ -44,6 +44,7 @@ final class JavaWays {
     ways.put("BuiltWithSignal", BuiltWithSignal::create);
     ways.put("BuiltOnAnothers", BuiltOnAnothers::create);
     ways.put("BuiltInSetUp", BuiltInSetUp::create);
+    ways.put("Referred", () -> Behaviors.setup(Referred::start));
     ways.put("Lambda", Lambda::create);
     ways.put("LambdaWithSignal", LambdaWithSignal::create);
     ways.put("WithTimers", WithTimers::create);
@@ -146,6 +147,12 @@ final class JavaWays {
     static Behavior<Object> create() {
       return Behaviors.setup(
           context -> Behaviors.receive(Object.class).onAnyMessage(it -> same(it)).build());
+    }
+  }
+
+  static final class Referred {
+    static Behavior<Object> start(ActorContext<Object> context) {
+      return Behaviors.receiveMessage(message -> same(message));
     }
   }
 

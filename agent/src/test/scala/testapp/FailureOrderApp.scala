@@ -5,7 +5,7 @@ import java.util.concurrent.{CountDownLatch, LinkedBlockingQueue}
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.actor.typed.{ActorRef, Behavior, PostStop, SupervisorStrategy, Terminated}
-import org.apache.pekko.actor.{Actor, ActorSystem, Props}
+import org.apache.pekko.actor.{Actor, ActorSystem, AllForOneStrategy, Props, Stash}
 import org.apache.pekko.persistence.typed.{PersistenceId, RecoveryCompleted}
 import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
 import scala.concurrent.duration._
@@ -104,6 +104,64 @@ final class RestartScenes(shared: Shared) {
     }
     play("a watched peer dies meanwhile")(peerDies())
     play("a persistent actor's write fails")(writeFails())
+    for (withChild <- List(false, true)) play(s"a sibling fails, with child $withChild")(siblingFails(withChild))
+    for (kind <- List("typed", "classic", "persistent")) play(s"stashes and stops, $kind")(stashesAndStops(kind))
+    play("an idle dispatcher")(idleDispatcher())
+  }
+
+  private def siblingFails(withChild: Boolean): Unit = {
+    val restarts = new LinkedBlockingQueue[Note]
+    val parent = system.actorOf(Props(new Actor {
+      override val supervisorStrategy = AllForOneStrategy() { case _ => org.apache.pekko.actor.SupervisorStrategy.Restart }
+      context.actorOf(Props(new Actor {
+        if (withChild) context.actorOf(Props.empty)
+        def receive = { case _ => }
+        override def postRestart(failure: Throwable): Unit = restarts.add(mark())
+      }))
+      private val failing = context.actorOf(Props(new Actor { def receive = { case _ => throw planned } }))
+      def receive = { case note => failing.forward(note) }
+    }))
+    val failure = Note.root("fail")
+    step(parent ! failure)
+    Claims.causes(failure, take(restarts))
+  }
+
+  /** The message is never handled. The persistent actor stops for a pill that came during its write. */
+  private def stashesAndStops(kind: String): Unit = {
+    val (ended, lost, pillSent) = (new CountDownLatch(1), Note.root("lost"), new CountDownLatch(1))
+    val taker = kind match {
+      case "classic" => system.actorOf(Props(new Actor with Stash {
+        def receive = { case _ => stash(); context.stop(self) }
+        override def postStop(): Unit = ended.countDown()
+      }))
+      case "typed" => system.spawnAnonymous(Behaviors.withStash[Note](1) { stash =>
+        Behaviors.receiveMessage { note => stash.stash(note); Behaviors.stopped(() => ended.countDown()) }
+      }).toClassic
+      case _ => system.spawnAnonymous(
+        EventSourcedBehavior[Any, String, Int](PersistenceId.ofUniqueId(Scene.newId("id")), 0,
+          (_, command) => if (command == lost) Effect.stash() else { pillSent.await(); Effect.persist("event") }, (count, _) => count + 1)
+          .receiveSignal { case (_, PostStop) => ended.countDown() }).toClassic
+    }
+    step {
+      if (kind == "persistent") taker ! "write"
+      taker ! lost
+      // Sharding's own stop message, which is private.
+      if (kind == "persistent") taker ! Class.forName(classOf[Behavior[_]].getName.replace("Behavior", "internal.PoisonPill$")).getField("MODULE$").get(null)
+      pillSent.countDown()
+    }
+    ended.await()
+    Claims.sent(lost, 1)
+    Claims.handled(lost, 0)
+  }
+
+  /** It has made a new pool by the second task. */
+  private def idleDispatcher(): Unit = {
+    val dispatcher = system.dispatchers.lookup("soon-idle")
+    val ran = new LinkedBlockingQueue[(Note, Thread)]
+    def task(): (Note, Thread) = { withNoPast(dispatcher.execute(() => ran.add(mark() -> Thread.currentThread()))); take(ran) }
+    val (first, thread) = task()
+    thread.join()
+    Claims.precedes(first, task()._1)
   }
 
   /** Its notice is stashed, and is a step after the restart. */

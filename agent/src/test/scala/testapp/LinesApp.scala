@@ -35,7 +35,7 @@ object LinesApp {
     system.spawn(TypedTeller(sink), "typed") ! Go
     system.spawn(TypedWriter(sink), "writer") ! Go
     system.actorOf(Props(new ClassicWriter(sink.toClassic))) ! Go
-    require(heard.tryAcquire(25 + Flood, 60, SECONDS))
+    require(heard.tryAcquire(31 + Flood, 60, SECONDS))
   }
 }
 
@@ -69,6 +69,10 @@ object Helper {
 }
 
 object TypedTeller {
+  private def idle: Behavior[Said] = Behaviors.setup { context =>
+    context.setReceiveTimeout(1.milli, Said(here(), "receiveTimeout"))
+    Behaviors.receiveMessage { _ => heard.release(); Behaviors.stopped }
+  }
   def apply(sink: ActorRef[Said]): Behavior[Any] = Behaviors.setup { context =>
     implicit val patience: Timeout = 1.minute
     sink ! Said(here(), "setUp")
@@ -82,6 +86,9 @@ object TypedTeller {
           context.pipeToSelf(Future.successful(Said(here(), "pipedMessage")))(_.get)
           context.pipeToSelf(Future.successful(here()))(line => Said(line.get, "pipedValue"))
           timers.startSingleTimer(Said(here(), "timer"), 1.milli)
+          val asked = Said(here(), "askThatTells"); context.ask[Said, Any](sink, _ => { sink ! Said(here(), "aside"); asked })(_ => "unanswered")
+          context.watchWith(context.spawnAnonymous(Behaviors.stopped[Any]), Said(here(), "watchWith"))
+          context.spawnAnonymous(idle)
           Behaviors.same
       }
     }
@@ -89,6 +96,10 @@ object TypedTeller {
 }
 
 object TypedWriter {
+  private def sideSends(sink: ActorRef[Said]): Unit = {
+    sink ! Said(here(), "insideReply")
+    Future.unit.foreach(_ => sink ! Said(here(), "inlineCallback"))(scala.concurrent.ExecutionContext.parasitic)
+  }
   def apply(sink: ActorRef[Said]): Behavior[Any] =
     EventSourcedBehavior[Any, Kept, Unit](
       PersistenceId.ofUniqueId("lines"),
@@ -96,7 +107,7 @@ object TypedWriter {
       (_, _) => {
         val written = Effect.persist[Kept, Unit](List(Kept(here(), "typed"), Kept(here(), "typed")))
         val told = written.thenRun((_: Unit) => sink ! Said(here(), "thenRun"))
-        val reply = Said(here(), "thenReply"); told.thenReply(sink)(_ => reply)
+        val reply = Said(here(), "thenReply"); told.thenReply(sink) { _ => sideSends(sink); reply }
       },
       (_, _) => ())
 }

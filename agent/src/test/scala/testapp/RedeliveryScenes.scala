@@ -21,6 +21,7 @@ object RedeliveryScenes {
     pekko.actor.provider = cluster
     pekko.actor.default-dispatcher.fork-join-executor.parallelism-min = 8
     losing.mailbox-type = "testapp.LosingMailbox"
+    soon-idle { executor = thread-pool-executor, thread-pool-executor.fixed-pool-size = 1, shutdown-timeout = 20ms }
     slow-journal.class = "testapp.SlowJournal"
     kept-snapshots.class = "testapp.KeptSnapshots"
     pekko.reliable-delivery.consumer-controller { resend-interval-min = 100ms, resend-interval-max = 100ms }"""

@@ -37,7 +37,7 @@ object WritesApp {
     play("snapshot", sourced("snapshot", List(note("snapshot", "a"))).snapshotWhen((_, _, _) => true))
     play("state", state.DurableStateBehavior[AnyRef, AnyRef](
       PersistenceId.ofUniqueId("state"), "", (_, _) => state.Effect.persist[AnyRef](note("state", "a")).thenRun(_ => end("state"))))
-    for (scene <- List("classic", "deferred")) { system.actorOf(Props(new Classic(scene)), scene) ! scene; await() }
+    for (scene <- List("classic", "deferred", "first", "second")) { system.actorOf(Props(new Classic(scene)), scene) ! scene; await() }
     askDuringWrite()
     stopBeforeDeferred()
   }
@@ -51,6 +51,9 @@ object WritesApp {
       case "classic" =>
         persist(note("classic", "b"))(_ => ())
         persist(note("classic", "a"))(_ => end("classic"))
+      case scene @ ("first" | "second") =>
+        val both = List(note(persistenceId, "a"), note(persistenceId, "b"))
+        persistAll(both)(event => if (event == both(if (scene == "first") 0 else 1)) end(persistenceId))
       case "deferred" =>
         persist(note("deferred", "b"))(_ => ())
         defer("")(_ => end("deferred"))

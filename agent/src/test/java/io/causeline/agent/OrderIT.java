@@ -265,6 +265,12 @@ class OrderIT {
               isBefore(receiveOf(claim[1]), requireNonNull(sends.get(claim[3])))
                   ? expected
                   : "is received elsewhere";
+          case "is handled" ->
+              "is handled "
+                  + byId.values().stream()
+                      .filter(it -> it.kind() == RecordKind.STEP && Records.idOf(it).equals(claim[1]))
+                      .count()
+                  + " times";
           case "is sent" -> "is sent " + count(claim[1], true) + " times";
           case "is received" -> "is received " + count(claim[1], false) + " times";
           default ->

@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of the application's messages says which line has asked for it. */
 class SourceLinesIT {
+  private static final Set<String> ONLY_IF_NAMED = Set.of("indirect", "watchWith", "receiveTimeout");
+
   private final Map<Long, Entry> byId = new HashMap<>();
 
   @ParameterizedTest
@@ -44,8 +47,8 @@ class SourceLinesIT {
         records.of(RecordKind.STEP).stream().filter(it -> it.message().equals("Said")).toList();
     assertThat(receives)
         .filteredOn(it -> !isOfFlood(it))
-        .filteredOn(it -> sendsAreNamed || !"indirect".equals(it.fields().get("way")))
-        .hasSize(sendsAreNamed ? 25 : 24)
+        .filteredOn(it -> sendsAreNamed || !ONLY_IF_NAMED.contains(it.fields().get("way")))
+        .hasSize(sendsAreNamed ? 31 : 28)
         .allSatisfy(
             it ->
                 assertThat(lineOfSend(it))

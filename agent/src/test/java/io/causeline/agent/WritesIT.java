@@ -33,10 +33,18 @@ class WritesIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"typed,a", "all,a b", "snapshot,a", "state,a", "classic,a", "deferred,''"})
+  @CsvSource({"typed,a", "all,a b", "snapshot,a", "state,a", "classic,a", "deferred,''", "first,a", "second,b"})
   void aWriteCausesWhatItsOwnCallbackSends(String scene, String events) {
     assertThat(String.join(" ", writesCausing(find(RecordKind.SEND, scene + "/end"))))
         .isEqualTo(events);
+  }
+
+  @Test
+  void eachHandlerOfAnAtomicWriteFollowsAllItsEvents() {
+    assertThat(records.isBefore(find(RecordKind.SEND, "first/b"), find(RecordKind.SEND, "first/end")))
+        .isTrue();
+    assertThat(writesCausing(find(RecordKind.SEND, "first/b"))).isEmpty();
+    assertThat(records.all()).filteredOn(it -> Records.idOf(it).equals("first/b")).hasSize(1);
   }
 
   @Test

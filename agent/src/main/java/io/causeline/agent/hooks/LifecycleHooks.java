@@ -175,8 +175,12 @@ public final class LifecycleHooks {
   public static final class Failure {
     @OnMethodEnter
     public static void enter(@Argument(1) Throwable failure) {
-      Arrivals.failedToBeMade(Frames.current().top());
+      Frame frame = Frames.current().top();
+      Arrivals.failedToBeMade(frame);
       fail(failure);
+      if (frame.traced != null) {
+        frame.traced.awaitsDecision = true;
+      }
     }
   }
 
@@ -285,6 +289,18 @@ public final class LifecycleHooks {
         fail(failure);
       } else if (hadFailed != null) {
         hadFailed.setFailed(true);
+      }
+    }
+  }
+
+  @Hook(in = "actor.ActorCell", method = "stop", arity = 1)
+  public static final class StopSelf {
+    @OnMethodEnter
+    public static void enter(@Argument(0) @Nullable Object target) {
+      Frame frame = Frames.current().top();
+      Activation activation = frame.activation();
+      if (activation != null && target != null && Objects.requireNonNull(frame.traced()).is(target)) {
+        activation.stopSelf();
       }
     }
   }

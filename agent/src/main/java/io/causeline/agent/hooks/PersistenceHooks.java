@@ -209,7 +209,7 @@ public final class PersistenceHooks {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
         activation.returnTo(callback, BuiltIn.PERSISTED);
-        HandlerEvents.callingBack(((Sited) callback).causelineSite());
+        HandlerEvents.callingBack(callback, ((Sited) callback).causelineSite());
       }
     }
   }

@@ -41,6 +41,17 @@ public final class QueueHooks {
     }
   }
 
+  @Hook(
+      in = "dispatch.Dispatcher$LazyExecutorServiceDelegate",
+      method = "*",
+      at = "createExecutorService")
+  public static final class NewPoolOfDispatcher {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object factory, @Return Object pool) {
+      OneThread.succeed(factory, pool);
+    }
+  }
+
   @Hook(in = POOL, method = "remove")
   public static final class TakenByPool {
     @OnMethodEnter

@@ -1,5 +1,7 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.core.Lane;
+import io.causeline.agent.trace.core.OwnMessages;
 import io.causeline.agent.trace.core.Omissions;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -39,6 +41,32 @@ public final class SignalHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) @Nullable Object message) {
       Lifecycle.enter(message);
+    }
+  }
+
+  @Hook(in = "actor.ActorCell", method = "watchWith")
+  public static final class WatchWith {
+    @OnMethodEnter
+    public static void enter(@Argument(0) @Nullable Object watched, @Argument(1) @Nullable Object message) {
+      if (watched != null && message != null) {
+        OwnMessages.watchWith(watched, message);
+      }
+    }
+  }
+
+  @Hook(in = "actor.ActorCell", method = "unwatch")
+  public static final class Unwatch {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object watched) {
+      var unused = OwnMessages.endWatch(Lane.runningActor(), watched);
+    }
+  }
+
+  @Hook(in = "actor.ActorCell", method = "setReceiveTimeout")
+  public static final class SetReceiveTimeout {
+    @OnMethodEnter
+    public static void enter() {
+      OwnMessages.setReceiveTimeout();
     }
   }
 }

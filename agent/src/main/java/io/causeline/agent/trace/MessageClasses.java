@@ -318,6 +318,14 @@ public final class MessageClasses {
     return SUPERVISION.contains(Framework.nameOf(message.getClass()));
   }
 
+  public static boolean isChildsFailure(Object message) {
+    return Framework.nameOf(message.getClass()).equals("dispatch.sysmsg.Failed");
+  }
+
+  public static boolean isRestart(Object message) {
+    return Framework.nameOf(message.getClass()).equals("dispatch.sysmsg.Recreate");
+  }
+
   public static boolean isFailedStatus(Object message) {
     return has(message, FAILED_STATUS);
   }

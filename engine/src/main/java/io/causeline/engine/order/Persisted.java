@@ -184,7 +184,7 @@ public record Persisted(
     Map<CrossingRecord, List<CrossingRecord>> parts = new HashMap<>();
     for (CrossingRecord write : writes) {
       parts.put(write, new ArrayList<>(List.of(write)));
-      // A classic actor hears of an atomic write event by event, so the first may be confirmed.
+      // The frontier may lie between the confirmations of one atomic write.
       if (write.lastPosition() == write.position) {
         parts.get(write).addAll(storedWith(graph, write));
       }

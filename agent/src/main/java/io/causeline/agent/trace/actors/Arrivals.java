@@ -102,7 +102,8 @@ public final class Arrivals {
       }
     } else if (MessageClasses.isSupervision(message)) {
       frame.activation.enterBetweenSteps();
-      frame.activation.follow(frame.record, frame.tick);
+      frame.activation.takeDecision(MessageClasses.isRestart(message));
+      traced.awaitsDecision &= MessageClasses.isChildsFailure(message);
     } else {
       frame.activation.enterForMessage();
     }

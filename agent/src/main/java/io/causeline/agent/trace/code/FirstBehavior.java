@@ -1,5 +1,12 @@
 package io.causeline.agent.trace.code;
 
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Reflect;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
+import java.lang.invoke.SerializedLambda;
+import java.io.Serializable;
+import io.causeline.recorder.base.Privileged;
 import io.causeline.agent.trace.ClassFacts;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -25,13 +32,50 @@ public final class FirstBehavior {
 
   private static final ClassFacts<Code> CODE = ClassFacts.from(FirstBehavior::read);
 
+  /** Only an instance of a lambda tells what it refers to, so these are filled later. */
+  private static final ClassFacts<AtomicReference<@Nullable Optional<Class<?>>>> REFERRED =
+      ClassFacts.from(type -> new AtomicReference<>());
+
   private FirstBehavior() {}
 
   /** Null if that cannot be told, as for a function that is a dynamic proxy. */
   public static @Nullable Class<?> authorOf(Object behavior) {
     Set<Class<?>> authors = Authors.ofHandlers(behavior);
+    Class<?> referred = authors.size() == 1 ? referredBy(Authors.innermost(behavior)) : null;
+    if (referred != null && !referred.isAssignableFrom(authors.iterator().next())) {
+      return Authors.named(referred);
+    }
     Class<?> author = authors.size() == 1 ? authors.iterator().next() : builderAmong(authors);
     return author == null || Proxy.isProxyClass(author) ? null : author;
+  }
+
+  /**
+   * The class that has a set-up's code, which for a method reference is not the one that names it.
+   * Null for any other function.
+   */
+  private static @Nullable Class<?> referredBy(@Nullable Object function) {
+    if (function == null || !function.getClass().isHidden() || !(function instanceof Serializable)) {
+      return null;
+    }
+    return REFERRED
+        .get(function.getClass())
+        .updateAndGet(known -> known != null ? known : Privileged.get(() -> describe(function)))
+        .orElse(null);
+  }
+
+  private static Optional<Class<?>> describe(Object function) {
+    try {
+      SerializedLambda lambda = Reflect.describe(function);
+      String name = lambda.getImplClass().replace('/', '.');
+      Class<?> type = Class.forName(name, false, function.getClass().getClassLoader());
+      boolean isSetUp = lambda.getInstantiatedMethodType().matches("\\(L[^;]*dsl/ActorContext;\\).*");
+      boolean isReference = !lambda.getImplMethodName().matches(".*(lambda\\$|\\$anonfun).*");
+      return isSetUp && isReference && !type.isInterface() && !Framework.owns(type) && !Framework.isPlatform(name)
+          ? Optional.of(type)
+          : Optional.empty();
+    } catch (ReflectiveOperationException | LinkageError unreadable) {
+      return Optional.empty();
+    }
   }
 
   /** Handlers may be borrowed from other classes. The author is the one that puts them together. */

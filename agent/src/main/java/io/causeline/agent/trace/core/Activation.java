@@ -301,6 +301,13 @@ public final class Activation {
     }
   }
 
+  /** A handler that only stashes its message and stops has not handled it. */
+  public void stopSelf() {
+    if (stashed != null) {
+      enterForMessage();
+    }
+  }
+
   /** If the actor stops itself, as for a poison pill, its end belongs to what it is doing now. */
   public void askToStop() {
     if (!stoppedByUnstashed) {
@@ -336,6 +343,19 @@ public final class Activation {
       } finally {
         context.pop();
       }
+    }
+  }
+
+  /**
+   * Puts the actor after the signal in hand, which is about a failure. If it is restarted for
+   * another's, as a sibling or a child is, that causes what it does in the restart.
+   */
+  public void takeDecision(boolean restarts) {
+    if (restarts && !traced().awaitsDecision && traced().started && Stamp.isRecord(frame.record)) {
+      Node.recorder().join(frame.context, BuiltIn.SIGNAL, frame.record, frame.tick);
+      reached();
+    } else {
+      follow(frame.record, frame.tick);
     }
   }
 
@@ -537,7 +557,10 @@ public final class Activation {
         || (kind == Kind.ADAPTER && payload == null)
         || (kind == Kind.RECEIVE_TIMEOUT && traced().typed)) {
       owed = Owed.STEP_IF_DELIVERED;
-      pipedAt = message instanceof CallSites.Sited piped ? piped.causelineSite() : Sites.NONE;
+      pipedAt =
+          message instanceof CallSites.Sited piped
+              ? piped.causelineSite()
+              : kind == Kind.RECEIVE_TIMEOUT ? traced().timeoutSite : Sites.NONE;
     } else {
       Omissions.note(frame, EventKind.RECEIVE, message);
       beginStep(payload == null ? MessageClasses.unwrap(message) : payload, message);
@@ -570,7 +593,8 @@ public final class Activation {
   @DontInline
   private void beginTerminated(Object actorCell, Object terminated) {
     Object expected = Reflect.call(actorCell, "terminatedQueued");
-    Object watch = Reflect.orNull(Reflect.lookUp(expected, Reflect.call(terminated, "actor")));
+    Object dead = Reflect.call(terminated, "actor");
+    Object watch = Reflect.orNull(Reflect.lookUp(expected, dead));
     if (watch == null) {
       enterBetweenSteps();
     } else {
@@ -578,6 +602,7 @@ public final class Activation {
       if (own == null) {
         beginStep(terminated, terminated);
       } else {
+        pipedAt = OwnMessages.endWatch(traced(), dead);
         beginStepInPlaceOfSent(own);
       }
     }

@@ -12,7 +12,7 @@ import java.util.Queue;
  * recorded only when the journal answers, and yet comes before any query that reads the event.
  */
 final class AwaitedWrites {
-  private record Write(long number, JournalState event, long clock) {}
+  private record Write(long number, JournalState event, long clock, long last) {}
 
   private final Queue<Write> writes = new ArrayDeque<>(1);
 
@@ -29,7 +29,23 @@ final class AwaitedWrites {
     frame.open();
     Node.recorder().crossings().awaitedWriting(frame.context, event, last);
     OpenWrites.begin(this);
-    writes.add(new Write(number, event, Stamp.clock(frame.context.stampBits())));
+    writes.add(new Write(number, event, Stamp.clock(frame.context.stampBits()), last));
+  }
+
+  /** How many events follow this one in its atomic write. */
+  int countAfter(long number) {
+    long last = 0;
+    int count = 0;
+    for (Write write : writes) {
+      if (write.number == number) {
+        last = write.last;
+      } else if (write.number > number && (last == 0 || write.last != last)) {
+        break;
+      } else if (write.number > number) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Records what became of the events up to this number. */

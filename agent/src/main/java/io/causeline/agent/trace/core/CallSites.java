@@ -18,11 +18,17 @@ public final class CallSites {
 
   private CallSites() {}
 
-  /** The application's woven code calls this before a call, and with no site after it. */
+  /**
+   * The application's woven code calls this before a call, and with no site after it. That brings
+   * back the line of an outer call, whose function may be making its message.
+   */
   @DontInline
   public static void at(int site) {
     try {
-      Frames.withLane().context.site = site;
+      Lane lane = Frames.withLane();
+      int outer = lane.outerSite;
+      lane.outerSite = site == Sites.NONE ? Sites.NONE : Math.max(Sites.NONE, lane.context.site);
+      lane.context.site = site == Sites.NONE ? outer : site;
     } catch (Throwable failure) {
       Frames.hookFailed(failure);
     }

@@ -45,6 +45,9 @@ public final class Continuation {
 
   private final Frame frame;
 
+  /** The line of a send whose message was being made as this began. */
+  private int outerSite;
+
   /** Null while the frame runs no continuation. */
   private @Nullable SetUp setUp;
 
@@ -133,6 +136,7 @@ public final class Continuation {
     SetUp setUp = given.forRunOf(function).latestAmong(received);
     Frame frame = Frames.current().next();
     Continuation run = frame.continuation;
+    run.outerSite = Math.max(Sites.NONE, frame.context.site);
     frame.context.site = setUp.extras == null ? Sites.NONE : setUp.extras.site();
     run.given = given;
     run.setUp = setUp;
@@ -560,6 +564,8 @@ public final class Continuation {
 
   public void clear() {
     if (setUp != null) {
+      frame.context.site = outerSite;
+      outerSite = Sites.NONE;
       setUp = null;
       given = null;
       descent = null;

@@ -1,5 +1,9 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.Carrier;
+import java.util.Objects;
+import java.util.Collection;
+import java.util.Iterator;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
@@ -14,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Records what an actor has persisted, and what it has left unhandled. */
 public final class HandlerEvents {
+  /** The payload of a callback whose {@code persists} has been recorded, if a rule names that. */
+  private record Recorded(long record) {}
+
   private HandlerEvents() {}
 
   /**
@@ -106,11 +113,38 @@ public final class HandlerEvents {
   }
 
   /** Notes that a classic actor's callback is about to run. One that only defers wrote nothing. */
-  public static void callingBack(int site) {
+  public static void callingBack(Carrier callback, int site) {
     Frame frame = Frames.current().top();
-    if (frame.payload != null && MessageClasses.isConfirmation(frame.payload)) {
+    if (frame.payload == null || !MessageClasses.isConfirmation(frame.payload)) {
+      return;
+    }
+    long record;
+    if (callback.causelinePayload() instanceof Recorded earlier) {
+      record = earlier.record;
+    } else {
       Object event = Reflect.call(frame.payload, "persistent");
-      persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event), true, site);
+      long number = JournalPlace.numberOf(event);
+      JournalPlace journal = frame.traced == null ? null : frame.traced.journal;
+      int more = journal == null ? 0 : journal.awaitedAfter(number);
+      record = persisted(frame, Reflect.call(event, "payload"), number, false, site);
+      if (more > 0) {
+        recordRestOfWrite(frame, number, more, site);
+      }
+    }
+    if (record != Stamp.NONE) {
+      Node.recorder().followPersists(frame.context, record);
+    }
+  }
+
+  /** The first confirmation of an atomic write proves all its events, before any callback runs. */
+  private static void recordRestOfWrite(Frame frame, long first, int count, int site) {
+    Object actor = Objects.requireNonNull(frame.traced).instance();
+    Iterator<?> callbacks = ((Collection<?>) Reflect.call(actor, "pendingInvocations")).iterator();
+    callbacks.next();
+    for (int at = 1; at <= count; at++) {
+      Carrier later = (Carrier) callbacks.next();
+      long record = persisted(frame, Reflect.call(later, "evt"), first + at, false, site);
+      later.causelineCarry(later.causelineRecord(), later.causelineTick(), new Recorded(record));
     }
   }
 

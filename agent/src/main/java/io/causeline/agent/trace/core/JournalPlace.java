@@ -154,6 +154,11 @@ public final class JournalPlace {
     return awaited != null;
   }
 
+  /** How many awaited events follow this one in its atomic write. */
+  int awaitedAfter(long sequenceNumber) {
+    return awaited == null ? 0 : awaited.countAfter(sequenceNumber);
+  }
+
   public boolean isRecovering() {
     return recovering;
   }

@@ -75,6 +75,9 @@ public abstract class Lane extends OpenStep {
   /** Lies beside the state, since each hook reads both. */
   final long threadId = Direct.threadId();
 
+  /** See {@link CallSites#at}. */
+  int outerSite;
+
   /** How many real frames there are. It is 0 unless the state is. */
   public int depth;
 

@@ -57,7 +57,8 @@ public final class LateWrites {
     List<Write> writes = new ArrayList<>();
     for (Object callback : (Collection<?>) Reflect.call(actor, "pendingInvocations")) {
       Object event = Reflect.call(callback, "evt");
-      if (((Carrier) callback).causelinePayload() != DEFERRED
+      // One with a payload is only deferred, or has its record already.
+      if (((Carrier) callback).causelinePayload() == null
           && Node.recorder().watchesWrite(traced, HandlerEvents.untagged(event))) {
         writes.add(
             new Write(

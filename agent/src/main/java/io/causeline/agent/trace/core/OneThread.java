@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class OneThread {
   private static final IdentityTable<OneThread> BY_EXECUTOR = new IdentityTable<>();
 
+  private static final IdentityTable<OneThread> BY_FACTORY = new IdentityTable<>();
   private static final IdentityTable<OneThread> BY_WORKER = new IdentityTable<>();
 
   /** Null for a worker, whose tasks all follow each other. */
@@ -62,6 +63,18 @@ public final class OneThread {
     PoolMaker maker = PoolMaker.running();
     if (maker.order() != PoolMaker.Order.NONE) {
       BY_EXECUTOR.update(executor, none -> new OneThread(maker, hasEndlessQueue));
+    }
+  }
+
+  /**
+   * Notes that a dispatcher's factory has made a pool. An idle dispatcher shuts its pool down once
+   * all tasks have ended, and the next one goes on in their order.
+   */
+  public static void succeed(Object factory, Object pool) {
+    OneThread own = of(pool);
+    if (own != null) {
+      OneThread first = BY_FACTORY.update(factory, earlier -> earlier == null ? own : earlier);
+      BY_EXECUTOR.update(pool, replaced -> first);
     }
   }
 

@@ -118,6 +118,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Whether its latest set-up has thrown, so that the next one decides its kind. */
   public boolean setUpFailed;
 
+  /** Whether it has told its parent of a failure, and has been neither restarted nor resumed. */
+  public boolean awaitsDecision;
+
   /** Whether its behavior shows no author. Its kind then stays pending, so no rule is misled. */
   private boolean kindUntold;
 
@@ -141,6 +144,10 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** False while the application's own code may still throw, and so keep that from the journal. */
   boolean writeBegun;
+
+  // See OwnMessages.
+  @Nullable Map<Object, Integer> watchSites;
+  int timeoutSite;
 
   /** See {@link Redeliveries#beginAfterRecovery}. */
   boolean repeatsRecovered;
