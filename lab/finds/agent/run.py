@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [reported|decided|exact|lines|refused]
+"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [reported|decided|exact|lines|sources|refused]
 
 A case is cases/NAME.scala or NAME.java, with NAME.rules or else paid.rules, any JVM arguments in NAME.options,
 and its libraries in NAME.xml or else ../pom.xml.
@@ -12,6 +12,7 @@ A gap may stand in for a verdict. The last argument demands more:
     decided   no gap stands in for a verdict
     exact     no gap at all, one report within 10 s for each violation, and no other report
     lines     each report's fork is at a line of the case
+    sources   so is each report's trigger
     refused   `rules check --classpath` refuses the rules too
 
 The exit code is 1 while the bug is there, 0 once it is gone, and 2 if the case could not be run.
@@ -191,6 +192,11 @@ def run(name, demand, cluster):
     others = harm + blemishes(expected, reports, gaps) if demand == "exact" else []
     if demand == "lines":
         others = strange_forks(name, reports)
+    if demand == "sources":
+        triggers = [
+            it for report in reports for it in report["events"] if it["id"] == report["trigger"]
+        ]
+        others = [it for it in triggers if not it.get("source", "").startswith(source.name + ":")]
     for other in others[-5:]:
         print(other)
     return wrong + len(others)
@@ -198,7 +204,7 @@ def run(name, demand, cluster):
 
 def main():
     demand = " ".join(sys.argv[2:])
-    known = len(sys.argv) > 1 and demand in ("", "reported", "decided", "exact", "lines", "refused")
+    known = len(sys.argv) > 1 and demand in ("", "reported", "decided", "exact", "lines", "sources", "refused")
     if not known:
         print(__doc__)
         return 2
