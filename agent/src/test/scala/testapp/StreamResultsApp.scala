@@ -12,10 +12,11 @@ import scala.util.{Random, Try}
 /**
  * Draws streams from the public operators, and claims what their results are caused by. Each element is a number that a step of its
  * own has offered. No operator here reorders, so a result comes of all numbers up to the greatest that it has seen.
- * The arguments are the first seed and the number of streams.
+ * The arguments are the first seed and the number of streams. With the property `lenient`, any causes may be unknown.
  */
 object StreamResultsApp {
   private val Elements = 7
+  private val lenient = sys.props.contains("lenient")
   private type Numbers = Flow[Int, Int, NotUsed]
 
   /** @param endsEarly whether it may end before its input does */
@@ -125,8 +126,8 @@ object StreamResultsApp {
       val isTrue = !operators.exists(_.endsEarly) || !operators.exists(it => it.name.startsWith("last") || it.name.startsWith("concat"))
       // Pekko's own splitAfter fails now and then.
       for (offer <- offers.take(if (seen.isFailure) 0 else if (!endsEarly) Elements else if (isTrue) seen.get else 0))
-        if (exact) Claims.causes(offer, result) else Claims.causesIfKnown(offer, result)
-      if (exact) Claims.doesNotCause(bystander, result) else Claims.notKnownToCause(bystander, result)
+        if (exact && !lenient) Claims.causes(offer, result) else Claims.causesIfKnown(offer, result)
+      if (exact && !lenient) Claims.doesNotCause(bystander, result) else Claims.notKnownToCause(bystander, result)
     }
   }
 
@@ -147,8 +148,9 @@ object StreamResultsApp {
     request(queue.complete())
     open.add("now")
     for ((offer, sent) <- offers.map(_ -> take(marks)); other <- offers)
-      if (other == offer) Claims.causes(offer, sent) else Claims.doesNotCause(other, sent)
+      if (other != offer) (if (lenient) Claims.notKnownToCause _ else Claims.doesNotCause _)(other, sent)
+      else (if (lenient) Claims.causesIfKnown _ else Claims.causes _)(offer, sent)
     val end = take(marks)
-    offers.foreach(Claims.causes(_, end))
+    offers.foreach(if (lenient) Claims.causesIfKnown(_, end) else Claims.causes(_, end))
   }
 }

@@ -1,5 +1,14 @@
 package io.causeline.agent;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.io.TempDir;
+import io.causeline.agent.weave.Hook;
+import io.causeline.agent.streams.BatchHooks;
+import io.causeline.agent.streams.EndHooks;
+import io.causeline.agent.streams.ElementHooks;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,6 +28,29 @@ class StreamResultsIT {
 
       assertThat(result.errors()).doesNotContain("causeline");
       assertThat(monitor.records().losses()).isEmpty();
+      new OrderIT().checkAll(monitor.records(), result);
+    }
+  }
+
+  /** The build leaves out a few, and {@code -Dall-hooks=true} each. */
+  static Stream<String> hooks() {
+    if (!Boolean.getBoolean("all-hooks")) {
+      return Stream.of("ElementHooks$Offer", "EndHooks$Close");
+    }
+    return Stream.of(ElementHooks.class, EndHooks.class, BatchHooks.class)
+        .flatMap(group -> Stream.of(group.getDeclaredClasses()))
+        .filter(hook -> hook.isAnnotationPresent(Hook.class))
+        .map(hook -> hook.getName().replaceAll(".*\\.", ""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("hooks")
+  void withoutAHookCausesOnlyBecomeUnknown(String hook, @TempDir Path folder) throws Exception {
+    Path jar = AgentWithoutHook.make("../streams/" + hook, folder);
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      List<String> options = List.of(App.agent(jar, monitor.address(), "results"), "-Dlenient");
+      App.Result result = App.run(options, "StreamResultsApp", "0", "0");
+
       new OrderIT().checkAll(monitor.records(), result);
     }
   }

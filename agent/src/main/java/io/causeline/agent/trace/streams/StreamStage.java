@@ -242,6 +242,8 @@ public final class StreamStage {
     ElementCauses causes = StreamActor.takeFrom(from);
     takesFromSubstreams |= !(from instanceof StreamPart.Connection);
     if (!isRunning()) {
+      // Whatever is in hand is another stage's.
+      actor.leaveStage();
       causes = UNKNOWN;
     } else if (kind == StageKind.KEEPS_STATE) {
       causes = actor.both(causes, ofState);
@@ -384,7 +386,7 @@ public final class StreamStage {
     owesElement = false;
     passOn();
     if (appends) {
-      return start;
+      return end.hasInputEnded() ? start : UNKNOWN;
     } else if (kind.folds()) {
       return causesOfEnd();
     } else if (kind == StageKind.ACCUMULATES && actor.inHand() == null) {
