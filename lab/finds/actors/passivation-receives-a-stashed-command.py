@@ -107,9 +107,23 @@ public class Orders {
 '''
 
 with programs.ProgramRun(RULES, "Exit.java") as run:
-    class_path = javac(programs.libraries(), run.work / "own", "-nowarn", run.file("Orders.java", SOURCE))
-    command = ["java", run.agent_flag("shop"), "-Xmx300m", "-XX:TieredStopAtLevel=1", "-cp", class_path, "Orders"]
-    run.programs.append(shop := Program("shop", [*command, PORT + 40, FLOWS, 1500 if CONTROL else 1], run.work / "shop.log"))
+    class_path = javac(
+        programs.libraries(), run.work / "own", "-nowarn", run.file("Orders.java", SOURCE)
+    )
+    command = [
+        "java",
+        run.agent_flag("shop"),
+        "-Xmx300m",
+        "-XX:TieredStopAtLevel=1",
+        "-cp",
+        class_path,
+        "Orders",
+    ]
+    run.programs.append(
+        shop := Program(
+            "shop", [*command, PORT + 40, FLOWS, 1500 if CONTROL else 1], run.work / "shop.log"
+        )
+    )
     shop.wait_for("stopped", FLOWS)
     reports, gaps = run.settle(8)
     times = {k: int(at) / 1000 for k, at in map(str.split, shop.lines("stashed"))}
@@ -117,9 +131,13 @@ with programs.ProgramRun(RULES, "Exit.java") as run:
 if len(times) < FLOWS:
     give_up("not every Release was stashed")
 told = reported(reports, "handled")
-silent = [k for k in times if k not in told and not programs.under_gap(gaps, "handled", k, times[k], 1)]
+silent = [
+    k for k in times if k not in told and not programs.under_gap(gaps, "handled", k, times[k], 1)
+]
 false = [it for it in reports if it["rule"] != "handled"]
-print(f"Of {FLOWS} lost commands: {len(told)} reported, {len(silent)} missed with no gap, and {len(false)} false reports")
+print(
+    f"Of {FLOWS} lost commands: {len(told)} reported, {len(silent)} missed with no gap, and {len(false)} false reports"
+)
 for report in false[:2]:
     print(report["summary"], report.get("assumptions"))
 sys.exit(1 if false or silent else 0)

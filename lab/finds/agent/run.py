@@ -204,7 +204,15 @@ def run(name, demand, cluster):
 
 def main():
     demand = " ".join(sys.argv[2:])
-    known = len(sys.argv) > 1 and demand in ("", "reported", "decided", "exact", "lines", "sources", "refused")
+    known = len(sys.argv) > 1 and demand in (
+        "",
+        "reported",
+        "decided",
+        "exact",
+        "lines",
+        "sources",
+        "refused",
+    )
     if not known:
         print(__doc__)
         return 2

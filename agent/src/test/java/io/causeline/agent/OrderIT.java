@@ -268,7 +268,8 @@ class OrderIT {
           case "is handled" ->
               "is handled "
                   + byId.values().stream()
-                      .filter(it -> it.kind() == RecordKind.STEP && Records.idOf(it).equals(claim[1]))
+                      .filter(
+                          it -> it.kind() == RecordKind.STEP && Records.idOf(it).equals(claim[1]))
                       .count()
                   + " times";
           case "is sent" -> "is sent " + count(claim[1], true) + " times";

@@ -1,6 +1,5 @@
 package io.causeline.agent;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,12 +11,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of the application's messages says which line has asked for it. */
 class SourceLinesIT {
-  private static final Set<String> ONLY_IF_NAMED = Set.of("indirect", "watchWith", "receiveTimeout");
+  private static final Set<String> ONLY_IF_NAMED =
+      Set.of("indirect", "watchWith", "receiveTimeout");
 
   private final Map<Long, Entry> byId = new HashMap<>();
 

@@ -1,18 +1,18 @@
 package io.causeline.agent;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import io.causeline.agent.weave.Hook;
-import io.causeline.agent.streams.BatchHooks;
-import io.causeline.agent.streams.EndHooks;
-import io.causeline.agent.streams.ElementHooks;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.agent.streams.BatchHooks;
+import io.causeline.agent.streams.ElementHooks;
+import io.causeline.agent.streams.EndHooks;
+import io.causeline.agent.weave.Hook;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A stream's result is caused by all the elements before it, or its causes are unknown. */
 class StreamResultsIT {

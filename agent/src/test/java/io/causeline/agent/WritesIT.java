@@ -33,7 +33,16 @@ class WritesIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"typed,a", "all,a b", "snapshot,a", "state,a", "classic,a", "deferred,''", "first,a", "second,b"})
+  @CsvSource({
+    "typed,a",
+    "all,a b",
+    "snapshot,a",
+    "state,a",
+    "classic,a",
+    "deferred,''",
+    "first,a",
+    "second,b"
+  })
   void aWriteCausesWhatItsOwnCallbackSends(String scene, String events) {
     assertThat(String.join(" ", writesCausing(find(RecordKind.SEND, scene + "/end"))))
         .isEqualTo(events);
@@ -41,7 +50,8 @@ class WritesIT {
 
   @Test
   void eachHandlerOfAnAtomicWriteFollowsAllItsEvents() {
-    assertThat(records.isBefore(find(RecordKind.SEND, "first/b"), find(RecordKind.SEND, "first/end")))
+    assertThat(
+            records.isBefore(find(RecordKind.SEND, "first/b"), find(RecordKind.SEND, "first/end")))
         .isTrue();
     assertThat(writesCausing(find(RecordKind.SEND, "first/b"))).isEmpty();
     assertThat(records.all()).filteredOn(it -> Records.idOf(it).equals("first/b")).hasSize(1);

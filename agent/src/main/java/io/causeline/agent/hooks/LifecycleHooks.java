@@ -299,7 +299,9 @@ public final class LifecycleHooks {
     public static void enter(@Argument(0) @Nullable Object target) {
       Frame frame = Frames.current().top();
       Activation activation = frame.activation();
-      if (activation != null && target != null && Objects.requireNonNull(frame.traced()).is(target)) {
+      if (activation != null
+          && target != null
+          && Objects.requireNonNull(frame.traced()).is(target)) {
         activation.stopSelf();
       }
     }

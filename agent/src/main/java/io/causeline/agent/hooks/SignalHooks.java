@@ -1,8 +1,8 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.core.Lane;
-import io.causeline.agent.trace.core.OwnMessages;
 import io.causeline.agent.trace.core.Omissions;
+import io.causeline.agent.trace.core.OwnMessages;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Hook;
@@ -47,7 +47,8 @@ public final class SignalHooks {
   @Hook(in = "actor.ActorCell", method = "watchWith")
   public static final class WatchWith {
     @OnMethodEnter
-    public static void enter(@Argument(0) @Nullable Object watched, @Argument(1) @Nullable Object message) {
+    public static void enter(
+        @Argument(0) @Nullable Object watched, @Argument(1) @Nullable Object message) {
       if (watched != null && message != null) {
         OwnMessages.watchWith(watched, message);
       }

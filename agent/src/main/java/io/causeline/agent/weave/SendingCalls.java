@@ -26,7 +26,8 @@ public final class SendingCalls extends Transformer {
           "(tell|\\$bang|\\$qmark|ask\\w*)(\\$extension\\d*)?|forward|publish|route|send|reply");
 
   private static final Pattern LATER =
-      Pattern.compile("pipeTo\\w*|start\\w*Timer\\w*|persist\\w*|thenReply|reply|watchWith|setReceiveTimeout");
+      Pattern.compile(
+          "pipeTo\\w*|start\\w*Timer\\w*|persist\\w*|thenReply|reply|watchWith|setReceiveTimeout");
 
   /** A classic actor inherits these, so the call names the application's own class. */
   private static final Pattern INHERITED =

@@ -1,18 +1,18 @@
 package io.causeline.agent.trace.code;
 
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Optional;
-import java.lang.invoke.SerializedLambda;
-import java.io.Serializable;
 import io.causeline.recorder.base.Privileged;
-import io.causeline.agent.trace.ClassFacts;
 import java.io.IOException;
+import java.io.Serializable;
+import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -54,7 +54,9 @@ public final class FirstBehavior {
    * Null for any other function.
    */
   private static @Nullable Class<?> referredBy(@Nullable Object function) {
-    if (function == null || !function.getClass().isHidden() || !(function instanceof Serializable)) {
+    if (function == null
+        || !function.getClass().isHidden()
+        || !(function instanceof Serializable)) {
       return null;
     }
     return REFERRED
@@ -68,9 +70,14 @@ public final class FirstBehavior {
       SerializedLambda lambda = Reflect.describe(function);
       String name = lambda.getImplClass().replace('/', '.');
       Class<?> type = Class.forName(name, false, function.getClass().getClassLoader());
-      boolean isSetUp = lambda.getInstantiatedMethodType().matches("\\(L[^;]*dsl/ActorContext;\\).*");
+      boolean isSetUp =
+          lambda.getInstantiatedMethodType().matches("\\(L[^;]*dsl/ActorContext;\\).*");
       boolean isReference = !lambda.getImplMethodName().matches(".*(lambda\\$|\\$anonfun).*");
-      return isSetUp && isReference && !type.isInterface() && !Framework.owns(type) && !Framework.isPlatform(name)
+      return isSetUp
+              && isReference
+              && !type.isInterface()
+              && !Framework.owns(type)
+              && !Framework.isPlatform(name)
           ? Optional.of(type)
           : Optional.empty();
     } catch (ReflectiveOperationException | LinkageError unreadable) {

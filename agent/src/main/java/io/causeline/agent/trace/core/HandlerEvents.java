@@ -1,9 +1,6 @@
 package io.causeline.agent.trace.core;
 
 import io.causeline.agent.trace.Carrier;
-import java.util.Objects;
-import java.util.Collection;
-import java.util.Iterator;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
@@ -13,7 +10,10 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WriteOutcome;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Records what an actor has persisted, and what it has left unhandled. */

@@ -22,7 +22,8 @@ public final class OwnMessages {
 
   /** Returns the line of a watch that has ended. */
   public static int endWatch(@Nullable TracedActor watcher, Object watched) {
-    Integer site = watcher == null || watcher.watchSites == null ? null : watcher.watchSites.remove(watched);
+    Integer site =
+        watcher == null || watcher.watchSites == null ? null : watcher.watchSites.remove(watched);
     return site == null ? Sites.NONE : site;
   }
 
