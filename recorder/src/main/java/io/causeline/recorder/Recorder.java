@@ -142,6 +142,11 @@ public final class Recorder implements AutoCloseable {
     return recordWriter.watchesBeginning(actor, message);
   }
 
+  /** Whether a receive of this message would be recorded with a field. */
+  public boolean readsFieldOf(ActorState actor, Object message) {
+    return recordWriter.readsFieldOf(actor, message);
+  }
+
   /** Whether a rule names the send of this message, if the framework has made it. */
   public boolean watchesFrameworksSend(Object message) {
     return recordWriter.watchesSend(framework, message);

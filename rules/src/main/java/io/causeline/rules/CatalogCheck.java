@@ -89,7 +89,7 @@ public final class CatalogCheck {
     }
     Source source = new Source(fileName, text);
     FileContext file = source.parse();
-    CatalogCheck check = new CatalogCheck(source, catalog, classNames);
+    CatalogCheck check = new CatalogCheck(source,  catalog, classNames);
     file.kindDeclaration().forEach(kind -> check.declaration(kind, hasRun));
     file.show()
         .forEach(
@@ -182,7 +182,23 @@ public final class CatalogCheck {
     String kind = pattern.actor() == null ? null : kindOf(pattern.actor());
     EventKind event = PatternCompiler.kind(pattern.verb);
     boolean anyKind = kind == null || declared.contains(kind) || !kinds.contains(kind);
-    if (seen.stream().noneMatch(it -> it.event() == event && (anyKind || it.kind().equals(kind)))) {
+    List<Sighting> fitting =
+        seen.stream()
+            .filter(it -> it.event() == event && (anyKind || it.kind().equals(kind)))
+            .toList();
+    String written = Explanation.pattern(event, kind == null ? "" : kind, type);
+    if (!fitting.isEmpty() && fitting.stream().noneMatch(this::mayBeInScope)) {
+      String elsewhere =
+          fitting.stream()
+              .flatMap(it -> it.services().stream())
+              .distinct()
+              .limit(3)
+              .collect(Collectors.joining("', '"));
+      doubt(
+          pattern,
+          "'%s' was seen only in '%s', to which this file does not apply"
+              .formatted(written, elsewhere));
+    } else if (fitting.isEmpty()) {
       String others =
           seen.stream()
               .sorted(Comparator.comparing(it -> it.event() != event))
@@ -192,11 +208,12 @@ public final class CatalogCheck {
               .collect(Collectors.joining(", "));
       doubt(
           pattern,
-          "no agent has seen '"
-              + Explanation.pattern(event, kind == null ? "" : kind, type)
-              + "', only "
-              + others);
+          "no agent has seen '" + written + "', only " + others);
     }
+  }
+
+  private boolean mayBeInScope(Sighting seen) {
+    return seen.services().isEmpty() || seen.services().stream().anyMatch(source.services()::include);
   }
 
   /** A method is not in the catalog, and a field may hold a subclass with more fields. */

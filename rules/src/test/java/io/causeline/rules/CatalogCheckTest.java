@@ -119,6 +119,22 @@ class CatalogCheckTest {
         .isNotEmpty();
   }
 
+  @Test
+  void anEventThatOnlyAnotherServiceHasHadIsDoubted() throws RuleException {
+    var pay = new Sighting("Till", "", EventKind.RECEIVE, "shop.Pay", List.of(), List.of());
+    String file =
+        "applies to service \"shipping\""
+            + " rule r { when any starts must be preceded by any receives Pay within 1s }";
+
+    assertThat(CatalogCheck.check("f", file, List.of(pay.alsoIn(List.of("billing")))))
+        .singleElement()
+        .asString()
+        .contains("seen only in 'billing'");
+    for (List<String> services : List.of(List.<String>of(), List.of(""), List.of("shipping"))) {
+      assertThat(CatalogCheck.check("f", file, List.of(pay.alsoIn(services)))).isEmpty();
+    }
+  }
+
   private static List<String> doubts(String rules) throws RuleException {
     return CatalogCheck.check("f", rules, CATALOG).stream().map(Object::toString).toList();
   }

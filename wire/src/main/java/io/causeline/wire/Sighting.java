@@ -1,5 +1,7 @@
 package io.causeline.wire;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.List;
 
 /**
@@ -10,6 +12,8 @@ import java.util.List;
  * @param type the binary name of the message's or exception's class; empty for an actor's start
  * @param supertypes the binary names of all the other classes that a rule could call it by; for a
  *     start, those of the actor's class
+ * @param services those whose nodes have told of it, with the empty text for a node of none. Agents
+ *     leave it empty, and so is what 0.8.0 has stored
  */
 public record Sighting(
     String kind,
@@ -17,12 +21,32 @@ public record Sighting(
     EventKind event,
     String type,
     List<String> supertypes,
-    List<Field> fields) {
+    List<Field> fields,
+    List<String> services) {
   /** The most that one node tells of, and that a cluster keeps. */
   public static final int COUNT_MAX = 20_000;
 
   private static final String REFUSED_METHOD = "(refused method)";
   private static final String FOUND_NAME = "(found name)";
+
+  public Sighting {
+    services = Objects.requireNonNullElse(services, List.of());
+  }
+
+  public Sighting(
+      String kind,
+      String kindClass,
+      EventKind event,
+      String type,
+      List<String> supertypes,
+      List<Field> fields) {
+    this(kind, kindClass, event, type, supertypes, fields, List.of());
+  }
+
+  public Sighting alsoIn(List<String> more) {
+    List<String> all = Stream.concat(services.stream(), more.stream()).distinct().sorted().toList();
+    return new Sighting(kind, kindClass, event, type, supertypes, fields, all);
+  }
 
   /** A field's path as a rule writes it, and its declared type. */
   public record Field(String path, String type) {}

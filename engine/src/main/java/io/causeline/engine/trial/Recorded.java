@@ -48,12 +48,13 @@ public final class Recorded {
   final Installed installed;
   private final Declarations declarations;
   private final List<Watch> watches = new ArrayList<>();
-  private volatile List<Sighting> catalog;
+  private volatile List<Sighting> catalog = List.of();
+  private volatile boolean isCatalogFull;
 
   public Recorded(Installed installed) {
     this.installed = installed;
     declarations = new Declarations(installed);
-    catalog = installed.testimony().catalog();
+    readCatalogAgain();
     for (InstalledRule each : installed.rules().rules()) {
       Rule rule = each.rule();
       for (Clause clause : rule.clauses()) {
@@ -90,7 +91,9 @@ public final class Recorded {
   }
 
   void readCatalogAgain() {
-    catalog = installed.testimony().catalog();
+    List<Sighting> all = installed.testimony().catalog();
+    isCatalogFull = all.size() >= Sighting.COUNT_MAX;
+    catalog = all.stream().filter(it -> !it.tellsOfNoEvent()).toList();
   }
 
   /** Since when an installed rule has named a type without a break. */
@@ -105,7 +108,7 @@ public final class Recorded {
 
   /** {@code isPast} says whether the catalog has all that happened in the time that is tried. */
   Fit fit(Rule rule, RuleSet file, boolean isPast) {
-    var needs = new Needs(isPast && catalog.size() < Sighting.COUNT_MAX);
+    var needs = new Needs(isPast && !isCatalogFull);
     needs.add(
         Since.earliest(
             Stream.concat(

@@ -168,7 +168,7 @@ final class TrialFindings {
       long to = gap.to() == null ? window.to() : Math.min(window.to(), Times.micros(gap.to()));
       boolean hides = hidesTriggers(gap);
       if (from <= to && gap.rules().contains(rule) && (hides || anyIsUnchecked)) {
-        var part = new Tried.Unseen(gap.reason(), Times.instant(from), Times.instant(to), hides);
+        var part = new Tried.Unseen(reasonOf(gap), Times.instant(from), Times.instant(to), hides);
         byReason.merge(part.reason(), part, TrialFindings::joined);
       }
     }
@@ -176,6 +176,16 @@ final class TrialFindings {
         .sorted(Comparator.comparing(it -> !it.hidesTriggers()))
         .limit(REASONS_OF_A_RULE_MOST)
         .toList();
+  }
+
+  /** The engine words these for a rule that is installed, on monitors that have read all. */
+  private static String reasonOf(Gap gap) {
+    if (gap.cause() == Cause.RULE_CHANGED) {
+      return "agents did not yet record what the rule needs";
+    }
+    return gap.cause() == Cause.NEAR_SKIP
+        ? "events that could change the verdict are older than what the trial read or could keep"
+        : gap.reason();
   }
 
   private static boolean hidesTriggers(Gap gap) {

@@ -19,7 +19,10 @@ final class StoredCatalog {
         continue;
       }
       String key = Layout.CATALOG + Codec.digest(sighting.encode());
-      if (head.sightings < Sighting.COUNT_MAX && writing.get(key, Sighting.class) == null) {
+      Sighting known = writing.get(key, Sighting.class);
+      if (known != null && !known.services().containsAll(sighting.services())) {
+        writing.put(key, known.alsoIn(sighting.services()));
+      } else if (known == null && head.sightings < Sighting.COUNT_MAX) {
         head.sightings++;
         writing.put(key, sighting);
       }

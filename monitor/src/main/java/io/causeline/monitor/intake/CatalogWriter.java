@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.report.NodeState;
 import io.causeline.monitor.check.NeededNames;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Surroundings;
@@ -31,9 +32,13 @@ final class CatalogWriter {
   }
 
   /** Throws {@link WireException} if the bytes are no sighting. */
-  void add(byte[] encoded) {
-    if (encoded.length <= SIGHTING_BYTES_MAX && heard.size() < Sighting.COUNT_MAX) {
-      Sighting sighting = Sighting.decode(encoded);
+  void add(byte[] encoded, int node) {
+    if (encoded.length <= SIGHTING_BYTES_MAX) {
+      Sighting sighting = Sighting.decode(encoded).alsoIn(List.of(serviceOf(node)));
+      if (heard.size() >= Sighting.COUNT_MAX) {
+        // It only spares the ledger repeats.
+        heard.clear();
+      }
       if (concernsTheApplication(sighting) && heard.add(sighting)) {
         unwritten.add(sighting);
       }
@@ -69,6 +74,14 @@ final class CatalogWriter {
   }
 
   /** A failed reply is the application's own word, whoever receives it. */
+  private String serviceOf(int node) {
+    return around.ledger().view().roster().stream()
+        .filter(it -> it.id() == node)
+        .findAny()
+        .map(NodeState::service)
+        .orElse("");
+  }
+
   private static boolean concernsTheApplication(Sighting sighting) {
     return sighting.tellsOfNoEvent()
         || isApplications(sighting.kindClass())

@@ -53,7 +53,7 @@ final class InstalledReader {
   private record OfLedger(Ledger ledger) implements Testimony {
     @Override
     public List<Sighting> catalog() {
-      return ledger.archive().catalog().stream().filter(it -> !it.tellsOfNoEvent()).toList();
+      return ledger.archive().catalog();
     }
 
     @Override

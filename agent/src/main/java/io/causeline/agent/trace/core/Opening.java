@@ -75,7 +75,16 @@ final class Opening {
     // A record is tentative, or waits for its kind, but not both.
     return !traced.hasUntoldKind()
         && (isAlwaysHeld(traced)
-            || (traced.mayStash && Node.recorder().watchesBeginning(traced, message)));
+            || (traced.mayStash && mayBeJudged(traced, message)));
+  }
+
+  /**
+   * A handler may hang, and a trial may name a receive whose key is shown. An actor that awaits
+   * its journal will most likely stash the message without running one.
+   */
+  private static boolean mayBeJudged(TracedActor traced, Object message) {
+    return (traced.writing == null && Node.recorder().readsFieldOf(traced, message))
+        || Node.recorder().watchesBeginning(traced, message);
   }
 
   /**

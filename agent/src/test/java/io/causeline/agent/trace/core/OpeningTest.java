@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.agent.trace.Node;
@@ -20,9 +21,25 @@ import org.junit.jupiter.api.Test;
 
 class OpeningTest {
   @Test
+  void withAShowTheStepOfAnActorWithAStashIsWrittenBeforeItsHandlerCanHang() {
+    assertThat(recordsWhileItHandles(List.of("id")))
+        .containsExactly(RecordKind.ROOT, RecordKind.TENTATIVE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "trial-misses-a-hung-handler-with-no-key", withExceptions = AssertionError.class)
+  void soItIsWithNoShow() {
+    assertThat(recordsWhileItHandles(List.of())).contains(RecordKind.TENTATIVE);
+  }
+
+  @Test
   void theFrameworksSendIsWrittenThoughTheStepIsStillOwed() {
+    assertThat(recordsWhileItHandles(List.of())).containsExactly(RecordKind.ROOT);
+  }
+
+  private static List<RecordKind> recordsWhileItHandles(List<String> shown) {
     var named = List.of(new Capture(EventKind.SEND, null, "Load", List.of()));
-    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), named);
+    var plan = new CapturePlan(1, shown, List.of(), List.of(), List.of(), named);
     Transcript shipped = new Transcript();
     MemoryNode node = new MemoryNode(1, plan, shipped::add);
     Node.use(node.recorder());
@@ -40,10 +57,10 @@ class OpeningTest {
     try {
       node.kill();
       node.finishKilled();
-      assertThat(shipped.entries())
-          .filteredOn(entry -> entry.message().equals("Load"))
+      return shipped.entries().stream()
+          .filter(entry -> entry.message().equals("Load"))
           .map(Transcript.Entry::kind)
-          .containsExactly(RecordKind.ROOT);
+          .toList();
     } finally {
       Lane.leaveActor(handling);
     }
