@@ -89,7 +89,7 @@ public final class CatalogCheck {
     }
     Source source = new Source(fileName, text);
     FileContext file = source.parse();
-    CatalogCheck check = new CatalogCheck(source,  catalog, classNames);
+    CatalogCheck check = new CatalogCheck(source, catalog, classNames);
     file.kindDeclaration().forEach(kind -> check.declaration(kind, hasRun));
     file.show()
         .forEach(
@@ -206,14 +206,13 @@ public final class CatalogCheck {
               .distinct()
               .limit(3)
               .collect(Collectors.joining(", "));
-      doubt(
-          pattern,
-          "no agent has seen '" + written + "', only " + others);
+      doubt(pattern, "no agent has seen '" + written + "', only " + others);
     }
   }
 
   private boolean mayBeInScope(Sighting seen) {
-    return seen.services().isEmpty() || seen.services().stream().anyMatch(source.services()::include);
+    return seen.services().isEmpty()
+        || seen.services().stream().anyMatch(source.services()::include);
   }
 
   /** A method is not in the catalog, and a field may hold a subclass with more fields. */

@@ -1,8 +1,8 @@
 package io.causeline.wire;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import java.util.List;
 
 /**
  * Says that some kind of actor has had some event with some class of message. It holds only names.

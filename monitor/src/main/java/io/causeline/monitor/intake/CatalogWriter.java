@@ -1,9 +1,9 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.report.NodeState;
 import io.causeline.monitor.check.NeededNames;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Surroundings;
+import io.causeline.report.NodeState;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Sighting;

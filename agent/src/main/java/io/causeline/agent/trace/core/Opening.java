@@ -74,13 +74,12 @@ final class Opening {
   static boolean isHeld(TracedActor traced, Object message) {
     // A record is tentative, or waits for its kind, but not both.
     return !traced.hasUntoldKind()
-        && (isAlwaysHeld(traced)
-            || (traced.mayStash && mayBeJudged(traced, message)));
+        && (isAlwaysHeld(traced) || (traced.mayStash && mayBeJudged(traced, message)));
   }
 
   /**
-   * A handler may hang, and a trial may name a receive whose key is shown. An actor that awaits
-   * its journal will most likely stash the message without running one.
+   * A handler may hang, and a trial may name a receive whose key is shown. An actor that awaits its
+   * journal will most likely stash the message without running one.
    */
   private static boolean mayBeJudged(TracedActor traced, Object message) {
     return (traced.writing == null && Node.recorder().readsFieldOf(traced, message))

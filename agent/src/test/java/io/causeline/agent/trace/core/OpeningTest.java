@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.agent.trace.Node;
@@ -18,6 +17,7 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpeningTest {
   @Test
@@ -27,7 +27,9 @@ class OpeningTest {
   }
 
   @Test
-  @ExpectedToFail(value = "trial-misses-a-hung-handler-with-no-key", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "trial-misses-a-hung-handler-with-no-key",
+      withExceptions = AssertionError.class)
   void soItIsWithNoShow() {
     assertThat(recordsWhileItHandles(List.of())).contains(RecordKind.TENTATIVE);
   }
