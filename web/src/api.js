@@ -6,11 +6,20 @@ const PROBE_TIMEOUT_MS = 2_000;
 const TOKEN = "causeline-token";
 const PROBES = "causeline-monitors";
 
-/** Keeps the token that `causeline web` put in the address, and takes it out of sight. */
+/** @type {Promise<unknown> | undefined} */
+let loggingIn;
+
+/**
+ * Keeps the token that `causeline web` put in the address, and takes it out of sight. Anybody can
+ * write such a link, so the server must first say that it is the right one.
+ */
 export function logIn() {
   const token = location.hash.match(/^#token=([\w-]+)$/)?.[1];
   if (token) {
-    localStorage.setItem(TOKEN, token);
+    loggingIn = fetch("auth/token", { headers: { Authorization: `Bearer ${token}` } }).then(
+      ({ ok }) => ok && localStorage.setItem(TOKEN, token),
+      () => {},
+    );
     history.replaceState(null, "", "#/");
   }
 }
@@ -21,6 +30,7 @@ export function logIn() {
  * @returns {Promise<string>}
  */
 export async function getText(path, query = {}, body = undefined) {
+  await loggingIn;
   const token = localStorage.getItem(TOKEN);
   // The gateway needs the time to find a live monitor itself.
   const patience = path === "status" && !token && !person ? STATUS_TIMEOUT_MS : TIMEOUT_MS;
@@ -34,6 +44,10 @@ export async function getText(path, query = {}, body = undefined) {
   }).catch(() => {
     throw new Error("This monitor does not answer, so what you see may be out of date.");
   });
+  if (response.status === 401) {
+    // This server signs people in, and takes no such token.
+    localStorage.removeItem(TOKEN);
+  }
   followSignIn(response);
   if (!response.ok) {
     throw new Error((await response.json()).error, { cause: response.status });

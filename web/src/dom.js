@@ -99,6 +99,11 @@ export function note(...children) {
   return html("p", { class: "note" }, ...children);
 }
 
+/** A monitor's sentence, with its `patterns` set as code. @param {string} text @returns {Child[]} */
+export function withCode(text) {
+  return text.split(/`([^`]*)`/).map((part, at) => (at % 2 ? html("code", {}, part) : part));
+}
+
 /**
  * Changes an element's content in place, so that focus, selection and scrolling last. A node that
  * stays keeps its old listeners.

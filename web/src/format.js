@@ -81,6 +81,15 @@ export function clipped(text, most) {
     : `${characters.slice(0, Math.max(0, most - 1)).join("")}…`;
 }
 
+/** Ids and pods' names differ at their ends. @param {string} text @param {number} most */
+export function clippedInside(text, most) {
+  const characters = [...text];
+  const end = Math.ceil(most / 2);
+  return characters.length <= most
+    ? text
+    : clipped(text, most - end) + characters.slice(-end).join("");
+}
+
 /** The event's actor, or what stands in for one. @param {ChainEvent} event */
 export function who(event) {
   if (event.kind === "dead-letter") {

@@ -40,7 +40,8 @@ function links() {
 function route() {
   const address = new URL(location.origin + location.hash.replace(/^#?\/*/, "/"));
   const [, screen, id, suspect] = address.pathname.split("/");
-  const query = Object.fromEntries(address.searchParams);
+  // A chain reads these two for itself.
+  const { form: _form, whole: _whole, ...query } = Object.fromEntries(address.searchParams);
   if (screen === "reports" && id) {
     return ["reports", reportView(id)];
   }
@@ -63,10 +64,13 @@ function route() {
     return [screen, changesView(query)];
   }
   if (screen === "traffic") {
-    return [screen, id === "try" ? tryView() : (id === "suggest" ? suggestView : mapView)(query)];
+    return [
+      screen,
+      id === "try" ? tryView(query) : (id === "suggest" ? suggestView : mapView)(query),
+    ];
   }
   if (screen === "catalog") {
-    return [screen, catalogView()];
+    return [screen, catalogView(query.filter)];
   }
   if (screen === "coverage") {
     return [screen, coverageView(query.span)];
@@ -126,7 +130,7 @@ async function refresh(status) {
     showTrouble();
     document.title = `${safe(own.view.title)} · Causeline`;
     if (own.left && !own.trouble) {
-      scrollTo(0, own.left.place);
+      scrollTo(0, own.left.place ?? 0);
       links()
         .find((link) => nameOf(link) === own.left?.link)
         ?.focus({ preventScroll: true });
@@ -157,6 +161,7 @@ async function poll() {
     refresh(status);
   } catch (failure) {
     show(find("#health"), [badge("No contact", "bad")]);
+    shown.view.loseContact?.();
     trouble = /** @type {Error} */ (failure).message;
   }
   clearTimeout(slow);
@@ -193,7 +198,10 @@ addEventListener(
   "click",
   ({ target }) => {
     const link = links().find((it) => target instanceof Node && it.contains(target));
-    history.replaceState({ place: scrollY, link: link && nameOf(link) }, "");
+    history.replaceState(
+      { study: history.state?.study, place: scrollY, link: link && nameOf(link) },
+      "",
+    );
   },
   true,
 );

@@ -222,6 +222,8 @@ interface View {
   title: string;
   element: HTMLElement;
   refresh(status: Status): Promise<void>;
+  /** Takes back what it says of the present, since no monitor answers. */
+  loseContact?(): void;
 }
 
 type Child = Node | string | false | null | undefined;

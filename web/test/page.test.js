@@ -5,6 +5,7 @@ import { after, afterEach, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { chainTests, outOfView } from "./chain.js";
 import { Cluster } from "./cluster.js";
+import { keepingTests } from "./keeping.js";
 import { listTests } from "./lists.js";
 import { liveTests, outlined } from "./live.js";
 import { storyTests } from "./story.js";
@@ -335,6 +336,7 @@ liveTests(() => ({ page, origin, picture }));
 chainTests(() => ({ page, origin, picture }));
 truthTests(() => ({ page, origin }));
 listTests(() => ({ page, origin }));
+keepingTests(() => ({ page, origin }));
 
 test("an election brings no advice to recover", async () => {
   /** @returns {Promise<number>} */

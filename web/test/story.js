@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { event, report, staged } from "./live.js";
 
 /** @param {Partial<Story>} more @returns {Story} */
-function story(more) {
+export function story(more) {
   const [from, to] = ["2027-01-04T09:00:00Z", "2027-01-04T11:00:00Z"];
   const lists = { events: [], links: [], matches: [], verdicts: [], losses: [], notes: [] };
   return { from, to, ...lists, ...more };
@@ -150,8 +150,13 @@ export function storyTests(given) {
     const { page } = await open("reports?key=7", answers);
     await page.getByRole("heading", { name: "No events of key 7" }).waitFor();
 
-    assert.equal(new URLSearchParams(page.url().split("?")[1]).get("to"), story({}).to);
     await page.close();
+
+    const trace = (/** @type {URLSearchParams} */ query) =>
+      story({ events: query.get("from") === story({}).from ? [event(0, "Dock/1")] : [] });
+    const copied = await open(page.url().split("#/")[1] ?? "", { ...answers, trace });
+    await copied.page.getByRole("heading", { name: "Events of key 7", exact: true }).waitFor();
+    await copied.page.close();
   });
 
   test("a search says that its key ends with a space", async () => {

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { Cluster } from "./cluster.js";
@@ -61,10 +61,27 @@ test("a suggested race has its chain, and can be tried", async () => {
 test("a rule that cannot be judged gets no count, and a bad one its place", async () => {
   await page.getByLabel("Rules").fill("rule r { never Dock sends DockRelease }");
   await page.getByRole("button", { name: "Try" }).click();
-  await page.getByText("`Dock sends DockRelease` was not recorded").waitFor();
+  await page.getByText("Dock sends DockRelease was not recorded").waitFor();
   assert.doesNotMatch(await page.locator("main section").innerText(), /violated|trigger/);
 
   await page.getByLabel("Rules").fill("rule r { <b>never }");
   await page.getByRole("button", { name: "Try" }).click();
   await page.getByText("rules:1:10").waitFor();
+});
+
+test("a trial gives the command's counts from the archives alone", async () => {
+  const rule = "rule r { never Bank receives Debit(shipment: s) where s % 10 == 0 }";
+  const file = join(cluster.dir, "tried.rules");
+  await writeFile(file, rule);
+  const { violated } = JSON.parse(await cluster.run("rules", "try", file, "--json"));
+  assert.ok(violated > 0);
+  await cluster.run("down");
+  for (const monitor of [0, 1, 2]) {
+    await rm(join(cluster.dir, `monitor-${monitor}`, "log"), { recursive: true });
+  }
+  await cluster.run("up");
+
+  await page.getByLabel("Rules").fill(rule);
+  await page.getByRole("button", { name: "Try" }).click();
+  await page.getByText(`${violated.toLocaleString("en-US")} violated`, { exact: true }).waitFor();
 });

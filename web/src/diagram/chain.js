@@ -1,5 +1,6 @@
 // A chain on the screen, with its controls: as a sequence diagram or a list, and folded or whole.
 
+import { addressed, amendAddress } from "../address.js";
 import { html, show } from "../dom.js";
 import { count } from "../format.js";
 import { Diagram } from "./diagram.js";
@@ -11,6 +12,7 @@ import { drawList } from "./list.js";
  * @typedef {{selected: string, select: (id: string) => void, open: (id: string) => void}} Actions
  */
 
+const FORMS = /** @type {const} */ (["Diagram", "List"]);
 const HEIGHT_LEAST = 300;
 
 /** A story is scrolled to, and then leaves so much of the window to what is around it. */
@@ -19,16 +21,18 @@ const AROUND_STORY = 230;
 /**
  * It opens as a diagram if that fits. When the report grows, what is selected and in view stays so.
  * @param {(events: ChainEvent[]) => void} onSelect
+ * @param {{inAddress?: boolean}} options whether the screen's address keeps the reader's choices
  */
-export function chainPart(onSelect) {
+export function chainPart(onSelect, { inAddress = false } = {}) {
+  const chosen = inAddress ? addressed() : new URLSearchParams();
   const scroller = html("div", { class: "diagram" });
   const bar = html("div", { class: "bar" });
   const key = html("div");
   /** @type {Layout | undefined} */
   let layout;
   /** @type {"Diagram" | "List" | undefined} */
-  let form;
-  let whole = false;
+  let form = FORMS.find((name) => name === chosen.get("form"));
+  let whole = chosen.has("whole");
   let selected = "";
   let drawnWidth = 0;
   let drawnTop = 0;
@@ -66,7 +70,7 @@ export function chainPart(onSelect) {
   /** @param {Layout} current */
   function controls({ report, lines }) {
     const folds = whole || lines.some((line) => "folded" in line && line.folded.length > 0);
-    const forms = /** @type {const} */ (["Diagram", "List"]).map((name) =>
+    const forms = FORMS.map((name) =>
       html("button", { "aria-pressed": String(name === form), click: () => turnTo(name) }, name),
     );
     const text = whole ? "Fold" : `Show all ${count(report.events.length)} events`;
@@ -76,13 +80,22 @@ export function chainPart(onSelect) {
   /** @param {"Diagram" | "List"} name */
   function turnTo(name) {
     form = name;
+    remember({ form });
     redraw();
     reveal(".selected");
+  }
+
+  /** @param {Record<string, string>} choice */
+  function remember(choice) {
+    if (inAddress) {
+      amendAddress(choice);
+    }
   }
 
   /** @param {boolean} wanted */
   function setWhole(wanted) {
     whole = wanted;
+    remember({ whole: whole ? "true" : "" });
     layout &&= new Layout(layout.report, whole);
     redraw();
     reveal(".selected");

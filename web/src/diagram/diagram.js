@@ -1,7 +1,16 @@
 // A chain as a sequence diagram, with a lane for each actor.
 
 import { button, html, svg } from "../dom.js";
-import { clipped, crossingPlace, lines, offsetText, values, what, who } from "../format.js";
+import {
+  clipped,
+  clippedInside,
+  crossingPlace,
+  lines,
+  offsetText,
+  values,
+  what,
+  who,
+} from "../format.js";
 
 /** @typedef {import("./layout.js").Layout} Layout */
 /** An event, or a send together with its receive. @typedef {{events: [ChainEvent] | [ChainEvent, ChainEvent]}} Row */
@@ -13,6 +22,7 @@ const HEADER_HEIGHT = 70;
 const LINE_HEIGHT = 42;
 const LANE_LEAST = 104;
 const LANE_MOST = 240;
+const HEAD_CHAR_WIDTH = 8;
 const CHAR_WIDTH = 7.2;
 
 /** One drawing of a layout. */
@@ -90,6 +100,7 @@ export class Diagram {
   }
 
   header() {
+    const room = Math.floor((this.laneWidth - 8) / HEAD_CHAR_WIDTH);
     const lanes = [...this.lanes.values()].map((event) => {
       const className = event.actorClass?.replace(/.*[.$](?=.)/, "");
       const title = [who(event), event.actorClass, event.node].filter(Boolean).join("\n");
@@ -101,10 +112,10 @@ export class Diagram {
           {},
           ...who(event)
             .split(/(?<=\/)/)
-            .flatMap((part) => [part, html("wbr")]),
+            .flatMap((part) => [clippedInside(part, room), html("wbr")]),
         ),
         !who(event).startsWith(`${className}/`) && html("span", {}, className),
-        html("span", {}, event.node),
+        html("span", {}, clippedInside(event.node, room + 4)),
       );
       lane.style.width = `${this.laneWidth}px`;
       return lane;

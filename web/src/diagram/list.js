@@ -2,7 +2,16 @@
 // actors it has, it needs no more width than the window has.
 
 import { button, html, svg } from "../dom.js";
-import { crossingPlace, lines, offsetText, plural, values, what, who } from "../format.js";
+import {
+  clippedInside,
+  crossingPlace,
+  lines,
+  offsetText,
+  plural,
+  values,
+  what,
+  who,
+} from "../format.js";
 
 /** @typedef {import("./layout.js").Layout} Layout */
 /** @typedef {import("./layout.js").Line} Line */
@@ -10,6 +19,7 @@ import { crossingPlace, lines, offsetText, plural, values, what, who } from "../
 
 const LINE_LEAST = 16;
 const LINE_MOST = 22;
+const NODE_WIDTH = 20;
 const COLUMN_WIDTH = 11;
 const RAILS_WIDTH_MOST = 110;
 
@@ -84,7 +94,9 @@ function drawEvent({ event, folded }, layout, news, { selected, select, open }) 
     "div",
     {
       class: `row ${layout.tone(event)}${marked ? " marked" : ""}${event.id === selected ? " selected" : ""}`,
-      title: [`${who(event)} ${what(event)}${to}`, role, source, caveat].filter(Boolean).join("\n"),
+      title: [`${who(event)} ${what(event)}${to}`, `on ${event.node}`, role, source, caveat]
+        .filter(Boolean)
+        .join("\n"),
       "data-event": event.id,
       ...button(() => select(event.id)),
     },
@@ -103,6 +115,7 @@ function drawEvent({ event, folded }, layout, news, { selected, select, open }) 
       ),
       ...(hasSecondLine(event, layout) ? [] : remarks),
       hidden > 0 && html("small", more, `+${hidden}`),
+      html("small", { class: "node" }, clippedInside(event.node, NODE_WIDTH)),
     ),
     hasSecondLine(event, layout) && html("div", { class: "remarks" }, ...remarks),
   );

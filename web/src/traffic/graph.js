@@ -3,7 +3,7 @@
 import { button, svg } from "../dom.js";
 import { clipped, count } from "../format.js";
 
-const KINDS_MOST = 60;
+export const KINDS_MOST = 60;
 const [WIDTH, HEIGHT, COLUMN, ROW, MARGIN] = [160, 28, 250, 56, 30];
 
 /** @typedef {{x: number, y: number}} Place */

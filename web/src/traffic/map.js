@@ -1,11 +1,20 @@
-import { html, note, section, show, table } from "../dom.js";
+import { amendAddress } from "../address.js";
+import { html, note, section, show, table, withCode } from "../dom.js";
 import { count, duration, plural, utc } from "../format.js";
-import { drawGraph } from "./graph.js";
-import { field, queryForm, studyPart, tabs, trafficAddress } from "./study.js";
+import { drawGraph, KINDS_MOST } from "./graph.js";
+import { earlierStudy, field, queryForm, studyPart, tabs, trafficAddress } from "./study.js";
 
 /** Who sends what to whom. @param {Record<string, string>} query of GET /map @returns {View} */
 export function mapView(query) {
-  const study = studyPart("map", query, (/** @type {Mapped} */ map) => draw(map, query));
+  /** A copied link shows the same time. @param {Mapped} map */
+  function drawAndPin(map) {
+    if (location.hash === address) {
+      amendAddress({ from: map.from, to: map.to, since: "" });
+    }
+    return draw(map, query);
+  }
+  const address = location.hash;
+  const study = studyPart("map", query, drawAndPin, undefined, earlierStudy());
   const form = queryForm(
     "",
     "Map",
@@ -36,14 +45,24 @@ function draw({ from, to, shareRead, flows, edges, notes }, query) {
   if (edges.length > 0) {
     choose("");
   }
+  const kinds = new Set(edges.flatMap((it) => [it.from, it.to])).size;
   const what = flows ? `${plural(flows, "flow")} of ${query.message}` : "Messages";
   return [
     note(
       `${edges.length > 0 ? what : "No messages"} from ${utc(from)} to ${utc(to)} UTC.`,
       shareRead < 1 && ` The counts are estimated from ${(100 * shareRead).toFixed(1)}% of that.`,
     ),
-    ...notes.map((text) => note(text)),
-    edges.length > 0 && section("Who sends what to whom", graph, rows),
+    ...notes.map((text) => note(...withCode(text))),
+    edges.length > 0 &&
+      section(
+        "Who sends what to whom",
+        kinds > KINDS_MOST &&
+          note(
+            `The drawing has ${KINDS_MOST} of the ${count(kinds)} kinds, and the table has all.`,
+          ),
+        graph,
+        rows,
+      ),
   ];
 }
 

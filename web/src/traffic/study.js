@@ -7,6 +7,7 @@ import { badge, html, note, part, show } from "../dom.js";
 import { millis, utc } from "../format.js";
 import { drawEvent } from "../views/report.js";
 
+const STUDIES_KEPT = 10;
 const TABS = { "": "Map", suggest: "Suggest rules", try: "Try a rule" };
 
 /** @param {string} tab @param {Record<string, string>} query */
@@ -45,16 +46,41 @@ export function queryForm(tab, action, ...fields) {
   return form;
 }
 
+/** @typedef {{path: string, query: Record<string, string>, body?: object, answer: unknown}} Finished */
+
+/** The latest results, by the id that their entries of the history have. @type {Map<string, Finished>} */
+const finished = new Map();
+
+/** The study that this screen showed, if the reader has come back to it. */
+export function earlierStudy() {
+  return finished.get(history.state?.study);
+}
+
+/** @param {Finished} study */
+function keep(study) {
+  const id = String(Math.random());
+  finished.set(id, study);
+  for (const old of [...finished.keys()].slice(0, -STUDIES_KEPT)) {
+    finished.delete(old);
+  }
+  history.replaceState({ ...history.state, study: id }, "");
+}
+
 /**
  * One study. Call `load` until it has come.
  * @template T
  * @param {string} path @param {Record<string, string>} query
  * @param {(result: T) => Child[]} draw @param {object} [body]
+ * @param {Finished} [earlier] is shown in its place
  */
-export function studyPart(path, query, draw, body) {
-  const element = html("div", {}, note("Reading the records…"));
+export function studyPart(path, query, draw, body, earlier) {
+  const element = html(
+    "div",
+    {},
+    ...(earlier ? draw(/** @type {T} */ (earlier.answer)) : [note("Reading the records…")]),
+  );
   let asked = query;
-  let done = false;
+  let done = Boolean(earlier);
   let busy = false;
 
   async function load() {
@@ -73,6 +99,9 @@ export function studyPart(path, query, draw, body) {
         asked = { ...rest, job: progress.job, from: progress.from, to: progress.to };
       }
       show(element, progress ? [drawProgress(progress)] : draw(answer));
+      if (done && element.isConnected) {
+        keep({ path, query, ...(body && { body }), answer });
+      }
     } catch (failure) {
       const { cause, message } = /** @type {Error} */ (failure);
       done = cause === 400 || cause === 413;

@@ -1,7 +1,14 @@
-import { badge, html, note, section, table } from "../dom.js";
+import { badge, html, note, section, table, withCode } from "../dom.js";
 import { count } from "../format.js";
-import { example, field, queryForm, studyPart, tabs, trafficAddress } from "./study.js";
-import { keepDraft } from "./try.js";
+import {
+  earlierStudy,
+  example,
+  field,
+  queryForm,
+  studyPart,
+  tabs,
+  trafficAddress,
+} from "./study.js";
 
 const BADGES = /** @type {const} */ ({
   race: ["Race", "bad"],
@@ -11,7 +18,13 @@ const BADGES = /** @type {const} */ ({
 
 /** @param {Record<string, string>} query of GET /rules/suggest @returns {View} */
 export function suggestView(query) {
-  const study = studyPart("rules/suggest", query, query.key ? drawRules : drawKeys);
+  const study = studyPart(
+    "rules/suggest",
+    query,
+    query.key ? drawRules : drawKeys,
+    undefined,
+    earlierStudy(),
+  );
   const form = queryForm(
     "suggest",
     "Suggest",
@@ -46,17 +59,17 @@ function drawKeys({ keys }) {
 /** @param {Suggested} found */
 function drawRules({ declarations, proposals, notes }) {
   return [
-    ...notes.map((text) => note(text)),
+    ...notes.map((text) => note(...withCode(text))),
     ...proposals.map((it) => {
       const [name, tone] = BADGES[it.kind];
-      const click = () => keepDraft(`${declarations}\n${it.text}`);
+      const text = `${declarations}\n${it.text}`;
       return section(
         it.rule,
-        html("p", {}, badge(name, tone), ` ${it.evidence[0]}`),
-        ...it.evidence.slice(1).map((line) => note(line)),
+        html("p", {}, badge(name, tone), ...withCode(` ${it.evidence[0]}`)),
+        ...it.evidence.slice(1).map((line) => note(...withCode(line))),
         html("pre", {}, it.text),
         it.example && example("For example", it.example),
-        html("a", { href: trafficAddress("try"), click }, "Edit and try it"),
+        html("a", { href: trafficAddress("try", { text }) }, "Edit and try it"),
       );
     }),
   ];

@@ -1,6 +1,7 @@
-import { badge, html, note, section, show } from "../dom.js";
+import { amendAddress } from "../address.js";
+import { badge, html, note, section, show, withCode } from "../dom.js";
 import { count, millis, plural, utc } from "../format.js";
-import { example, field, given, studyPart, tabs } from "./study.js";
+import { earlierStudy, example, field, given, studyPart, tabs } from "./study.js";
 
 const DRAFT = "causeline-draft";
 const SAMPLE = `rule paid-before-shipped {
@@ -9,13 +10,19 @@ const SAMPLE = `rule paid-before-shipped {
 }`;
 
 /** It lasts as long as the browser's tab. @param {string} text */
-export function keepDraft(text) {
+function keepDraft(text) {
   sessionStorage.setItem(DRAFT, text);
 }
 
-/** Judges rules on recorded or live traffic. @returns {View} */
-export function tryView() {
+/** Judges rules on recorded or live traffic. @param {Record<string, string>} query may have the `text` @returns {View} */
+export function tryView(query) {
   const result = html("div");
+  const changed = html(
+    "p",
+    { class: "finding", hidden: "" },
+    badge("Changed", "doubt"),
+    "The result below is of what was tried before this edit.",
+  );
   const text = html("textarea", {
     rows: 10,
     spellcheck: "false",
@@ -23,39 +30,63 @@ export function tryView() {
     "aria-label": "Rules",
     input: () => keepDraft(text.value),
   });
+  if (query.text) {
+    keepDraft(query.text);
+    amendAddress({ text: "" });
+  }
+  const earlier = earlierStudy();
+  const earlierText = /** @type {{text: string} | undefined} */ (earlier?.body)?.text;
   text.value = sessionStorage.getItem(DRAFT) ?? "";
+  let tried = "";
   /** @type {ReturnType<typeof studyPart> | undefined} */
   let study;
   const form = html(
     "form",
-    { class: "search", submit },
+    { class: "search", submit, input: markIfChanged },
     text,
-    field("Since", "since", "10m"),
-    field("Or live, for", "for", "such as 1m"),
+    field("Since", "since", "10m", earlier?.query.since),
+    field("Or live, for", "for", "such as 1m", earlier?.query.for),
     html("button", { class: "primary" }, "Try"),
   );
+
+  if (earlier) {
+    begin(earlier.query, earlierText ?? "", earlier);
+  }
+
+  function markIfChanged() {
+    changed.hidden = !study || tried === JSON.stringify([given(form), text.value]);
+  }
+
+  /** @param {Record<string, string>} time @param {string} rules @param {ReturnType<typeof earlierStudy>} [known] */
+  function begin(time, rules, known) {
+    study = studyPart("rules/try", time, draw, { name: "rules", text: rules }, known);
+    tried = JSON.stringify([time, rules]);
+    show(result, [study.element]);
+    markIfChanged();
+  }
 
   /** @param {Event} event */
   function submit(event) {
     event.preventDefault();
-    study = studyPart("rules/try", given(form), draw, { name: "rules", text: text.value });
-    show(result, [study.element]);
+    keepDraft(text.value);
+    begin(given(form), text.value);
     // The next refresh asks again, and shows any trouble.
-    study.load().catch(() => {});
+    study?.load().catch(() => {});
   }
 
   return {
     title: "Try a rule",
-    element: html("div", {}, tabs("try"), form, result),
+    element: html("div", {}, tabs("try"), form, changed, result),
     refresh: async () => study?.load(),
   };
 }
 
 /** @param {Tried} tried */
-function draw({ from, to, rules, notes }) {
+function draw({ from, to, rules, notes, warnings = [] }) {
   return [
+    ...warnings.map((text) => html("p", { class: "finding" }, badge("Warning", "doubt"), text)),
     note(`Tried from ${utc(from)} to ${utc(to)} UTC. Nothing was stored or sent.`),
-    ...notes.map((text) => note(text)),
+    ...notes.map((text) => note(...withCode(text))),
     ...rules.map((rule) => drawRule(rule, from)),
   ];
 }
@@ -63,7 +94,11 @@ function draw({ from, to, rules, notes }) {
 /** A count of 0 is left out, since it says nothing of what was not seen. @param {TriedRule} rule @param {string} from */
 function drawRule(rule, from) {
   if (rule.cannotBeJudged) {
-    return section(rule.rule, badge("Cannot be judged", "doubt"), ` ${rule.cannotBeJudged}`);
+    return section(
+      rule.rule,
+      badge("Cannot be judged", "doubt"),
+      ...withCode(` ${rule.cannotBeJudged}`),
+    );
   }
   const verdicts = /** @type {const} */ ([
     [rule.held, "held", "good"],
@@ -84,7 +119,7 @@ function drawRule(rule, from) {
       millis(rule.from) > millis(from) &&
       note(`Only since ${utc(rule.from)}, when agents began to record what it needs.`),
     ...rule.gaps.map((it) => note(`Gap from ${utc(it.from)} to ${utc(it.to)}: ${it.reason}`)),
-    ...rule.notes.map((text) => note(text)),
+    ...rule.notes.map((text) => note(...withCode(text))),
     ...rule.groups.map((group) => {
       const heading = `${count(group.count)} broke clause ${group.clause}`;
       return group.example ? example(`${heading}, such as`, group.example) : note(heading);

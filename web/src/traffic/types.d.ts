@@ -59,5 +59,6 @@ interface Tried {
   from: string;
   to: string;
   rules: TriedRule[];
+  warnings?: string[];
   notes: string[];
 }

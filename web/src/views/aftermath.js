@@ -2,12 +2,15 @@
 
 import { get } from "../api.js";
 import { html, note, show } from "../dom.js";
-import { duration, millis, storyAddress, utc } from "../format.js";
+import { duration, millis, storyAddress, utc, what, who } from "../format.js";
 import { allGaps } from "../gaps.js";
 
 /** So long after a deadline, a late event is looked for. */
 const LATE_MS = 600_000;
 const SILENCES_SHOWN = 3;
+
+/** The verb of a pattern that names a message, and the end of that name. */
+const OWED = /\b(sends|receives|persists|leaves|dead letter)\s+(?:[^\s(]*\.)?([^\s(.]+)/g;
 
 /** Whether an event was owed after the trigger, and the chain has none. @param {Violation} report */
 export function lacksLaterEvent({ missing, matches, clauseText }) {
@@ -57,19 +60,19 @@ function keyStory({ bindings, missing, settledAt }, status) {
  * @param {Story} story @param {Record<string, string>} query @param {ChainEvent} trigger @param {Violation} report
  */
 function lateEvent(story, query, trigger, { missing, settledAt }) {
-  const named = (missing ?? "").split(/[^\p{L}\p{N}_]+/u);
+  const owed = [...(missing ?? "").matchAll(OWED)].map(([, verb, type]) => `${verb} ${type}`);
   const late = story.events.find(
-    ({ id, message, time }) =>
-      story.matches.includes(id) &&
-      named.includes(message ?? "") &&
-      millis(time) > millis(settledAt),
+    (event) =>
+      story.matches.includes(event.id) &&
+      owed.includes(what(event).replace("leaves unhandled", "leaves")) &&
+      millis(event.time) > millis(settledAt),
   );
   return (
     late &&
     html(
       "p",
       { class: "finding" },
-      `${late.message} with ${query.key} came ${duration(millis(late.time) - millis(trigger.time))} after the trigger, on ${late.node}. `,
+      `${late.message} with ${query.key} came ${duration(millis(late.time) - millis(trigger.time))} after the trigger: ${who(late)} ${what(late)}, on ${late.node}. `,
       html("a", { href: storyAddress(query) }, "Trace it"),
     )
   );

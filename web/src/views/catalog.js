@@ -1,3 +1,4 @@
+import { amendAddress } from "../address.js";
 import { get } from "../api.js";
 import { html, note, part, section, table } from "../dom.js";
 import { plural } from "../format.js";
@@ -8,21 +9,25 @@ const VERBS = {
   SEND: "sends",
   RECEIVE: "receives",
   START: "starts",
-  FAIL: "fails with",
+  FAIL: "fails",
   DEAD_LETTER: "dead letter",
   PERSIST: "persists",
-  UNHANDLED: "leaves unhandled",
+  UNHANDLED: "leaves",
 };
 
-/** The kinds, messages and fields that agents have seen. @returns {View} */
-export function catalogView() {
+/** The kinds, messages and fields that agents have seen. @param {string} [filter] @returns {View} */
+export function catalogView(filter) {
   /** @type {Sighting[]} */
   let all = [];
   let loadedAt = Number.NEGATIVE_INFINITY;
   const list = part(draw);
   const word = html("input", {
     type: "search",
-    input: () => list.update({ all, word: word.value }),
+    value: filter,
+    input: () => {
+      amendAddress({ filter: word.value });
+      list.update({ all, word: word.value });
+    },
   });
   return {
     title: "Catalog",
@@ -50,8 +55,21 @@ function spellings({ actor, verb, name, fields }) {
   return name.split(".").flatMap((_, at, parts) => {
     const message = parts.slice(at).join(".") + (fields.length > 0 ? `(${fields.join(", ")})` : "");
     const listed = `${actor} ${verb} ${message}`;
-    return verb === VERBS.UNHANDLED ? [listed, `${actor} leaves ${message} unhandled`] : [listed];
+    return [listed, `${actor} ${verb} ${written(verb, message)}`];
   });
+}
+
+/** What follows the verb. No pattern names a failure's class. @param {string} verb @param {string} name */
+function written(verb, name) {
+  if (verb === VERBS.FAIL) {
+    return `# with ${name}`;
+  }
+  return verb === VERBS.UNHANDLED ? `${name} unhandled` : name;
+}
+
+/** @param {string} kind */
+function asActor(kind) {
+  return /^[\p{L}_$][\p{L}\d_$]*$/u.test(kind) ? kind : kind ? `"${kind}"` : "any";
 }
 
 /** @param {{all: Sighting[], word: string}} catalog */
@@ -63,7 +81,7 @@ function draw({ all, word }) {
   const rows = all
     .filter((seen) => seen.event !== "START" || !busy.has(seen.kind))
     .map(({ kind, event, type, fields }) => ({
-      actor: event === "DEAD_LETTER" ? "" : kind || "any",
+      actor: event === "DEAD_LETTER" ? "" : asActor(kind),
       verb: VERBS[event],
       name: type
         .replace(/\$$/, "")
@@ -79,7 +97,7 @@ function draw({ all, word }) {
     .map(({ actor, verb, name, fields }) => [
       html("b", {}, actor),
       html("span", { class: "nowrap" }, verb),
-      html("code", {}, name),
+      html("code", {}, written(verb, name)),
       html("code", { class: "list" }, ...fields.map((field) => html("span", {}, field))),
     ]);
   return [

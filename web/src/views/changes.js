@@ -25,7 +25,7 @@ export function changesView({ set, before }) {
 /** @param {AuditEntry[]} entries @param {{set?: string}} filter */
 function drawChanges(entries, filter) {
   const rows = entries.map((it) => [
-    utc(it.at),
+    html("time", {}, utc(it.at)),
     author(it),
     it.action,
     it.set && html("a", { href: `#/changes?set=${it.set}` }, it.set),
@@ -35,7 +35,9 @@ function drawChanges(entries, filter) {
   return [
     section(
       filter.set ? `Changes of ${filter.set}` : "Changes",
-      rows.length ? table(["At", "By", "Action", "Set", "What"], rows) : note("None is recorded."),
+      rows.length
+        ? table(["At (UTC)", "By", "Action", "Set", "What"], rows)
+        : note("None is recorded."),
       rows.length === PAGE && html("a", { href: `#/changes?${earlier}` }, "Earlier changes"),
     ),
   ];

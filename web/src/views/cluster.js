@@ -20,6 +20,8 @@ export function clusterView() {
     text && section(`Rule file, version ${version}`, html("pre", {}, text)),
   ]);
   let fileVersion = -1;
+  /** @type {Status | undefined} */
+  let last;
   return {
     title: "Cluster",
     element: html(
@@ -29,7 +31,16 @@ export function clusterView() {
       html("div", { class: "pair" }, monitors.element, nodes.element),
       file.element,
     ),
+    loseContact() {
+      if (last) {
+        monitors.update({ monitors: last.monitors, monitor: "", isUnknown: true });
+      }
+      if (last?.checkedThrough) {
+        nodes.update({ nodes: last.nodes, off: last.off, isUnknown: true });
+      }
+    },
     async refresh(status) {
+      last = status;
       const { monitor, warning, off } = status;
       monitors.update({ monitors: status.monitors, monitor, warning });
       if (!status.checkedThrough) {
@@ -74,12 +85,12 @@ function drawRules({ rules, off, neverRules }) {
   ];
 }
 
-/** @param {Pick<Status, "monitors" | "monitor" | "warning">} status */
-function drawMonitors({ monitors, monitor, warning }) {
+/** @param {Pick<Status, "monitors" | "monitor" | "warning"> & {isUnknown?: boolean}} status */
+function drawMonitors({ monitors, monitor, warning, isUnknown }) {
   const rows = monitors.map((it) => [
     it.name === monitor ? `${it.name} (this one)` : it.name,
-    it.up ? badge(it.state, it.voter ? "good" : "doubt") : badge("down", "bad"),
-    it.leader ? "leader" : it.voter ? "voter" : "no vote",
+    isUnknown ? badge("unknown", "plain") : stateOf(it),
+    !isUnknown && (it.leader ? "leader" : it.voter ? "voter" : "no vote"),
   ]);
   return [
     section(
@@ -90,8 +101,14 @@ function drawMonitors({ monitors, monitor, warning }) {
   ];
 }
 
-/** @param {Pick<Status, "nodes" | "off">} status */
-function drawNodes({ nodes, off }) {
+/** @param {Status["monitors"][number]} monitor */
+function stateOf({ up, state, voter }) {
+  const isWell = voter && ["checking", "standing by"].includes(state);
+  return up ? badge(state, isWell ? "good" : "doubt") : badge("down", "bad");
+}
+
+/** @param {Pick<Status, "nodes" | "off"> & {isUnknown?: boolean}} status */
+function drawNodes({ nodes, off, isUnknown }) {
   const urgency = Object.keys(NODE_TONES);
   const rows = nodes
     .toSorted((a, b) => urgency.indexOf(a.state) - urgency.indexOf(b.state))
@@ -101,7 +118,9 @@ function drawNodes({ nodes, off }) {
       html(
         "span",
         {},
-        badge(node.state, NODE_TONES[node.state]),
+        isUnknown && node.state === "live"
+          ? badge("unknown", "plain")
+          : badge(node.state, NODE_TONES[node.state]),
         offBadge(off, "node", node.name),
         node.problem,
       ),

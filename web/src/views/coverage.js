@@ -77,7 +77,11 @@ export function coverageView(label = "10 min") {
         status.deletedThrough &&
           note(`Reports or gaps up to ${utc(status.deletedThrough)} UTC have been deleted.`),
       ]);
-      const whole = incidents(sorted);
+      const shownFrom = (/** @type {Incident} */ { head }) =>
+        millis(head.from) + (head.wallClocksAheadMs ?? 0);
+      const whole = incidents(sorted).sort(
+        (a, b) => Number(!b.to) - Number(!a.to) || shownFrom(b) - shownFrom(a),
+      );
       const shown = whole
         .filter(isInSpan)
         .map((it, at) => ({ ...it, left: at < GAPS_LISTED ? triggersLeft(it, times.left) : 0 }));

@@ -75,7 +75,7 @@ function chainView(load) {
   const details = part((/** @type {ChainEvent[]} */ events) =>
     events.map((event) => drawEvent(event)),
   );
-  const chain = chainPart(details.update);
+  const chain = chainPart(details.update, { inAddress: true });
   const body = html(
     "div",
     { class: "report", hidden: "" },
@@ -216,7 +216,11 @@ function drawRule(report, group) {
       Assumes: report.assumptions?.map((name) => ASSUMPTIONS[name] ?? name).join("; "),
       Losses: report.noLossDiscounted === true && "The history discounted none",
       Triage: triage(report, group),
-      Id: html("a", { href: location.hash, title: "Permanent link" }, html("code", {}, report.id)),
+      Id: html(
+        "a",
+        { href: location.hash.split("?")[0], title: "Permanent link" },
+        html("code", {}, report.id),
+      ),
     }),
   );
 }

@@ -1,4 +1,4 @@
-import { go, typedInto } from "../address.js";
+import { amendAddress, go, typedInto } from "../address.js";
 import { get } from "../api.js";
 import { holder, html, note, part, section, table } from "../dom.js";
 import {
@@ -35,14 +35,15 @@ const REPORTS = {
   chain: (id) => `#/reports/${id}`,
 };
 
+/** @typedef {import("./story.js").Pinned} Pinned */
 /** @typedef {{groups: Group[], page: ReportPage, suspects: ReportPage, gaps: Gap[], mistake: string}} Results */
 
 /**
  * The reports that fit a search, their groups, and the suspects that fit it.
- * @param {Record<string, string>} search the query of GET /reports
+ * @param {Record<string, string>} query that of GET /reports, and the times of the story below it
  * @returns {View}
  */
-export function reportsView(search) {
+export function reportsView({ storyFrom, storyTo, ...search }) {
   const searching = Object.keys(search).length > 0;
   const form = searchForm(search, REPORTS);
   const results = part((/** @type {Results} */ found) => [
@@ -54,10 +55,14 @@ export function reportsView(search) {
     found.gaps.length > 0 && drawGaps(found.gaps),
   ]);
   const listingKey = search.key ? gapsListing(search.key) : async () => [];
-  const subject = storyQuery(search);
-  // A key's or an actor's latest events are soon others, so a copied link needs the story's end.
-  const pin = (/** @type {Story} */ { to }) =>
-    history.replaceState(history.state, "", reportsAddress({ to, ...search }));
+  const subject = storyQuery({
+    ...(storyFrom && { from: storyFrom }),
+    ...(storyTo && { to: storyTo }),
+    ...search,
+  });
+  // These times are the story's alone, and must hide no later report.
+  const pin = (/** @type {Pinned} */ { from, to }) =>
+    amendAddress({ storyFrom: from ?? storyFrom, storyTo: to ?? storyTo });
   const story = subject && storyPart(subject, pin);
   const fallback = html("div", { hidden: "" }, story?.element);
   const held = holder(results.element);
@@ -103,7 +108,7 @@ export function reportsView(search) {
       const hadStory = !fallback.hidden;
       fallback.hidden = found.page.reports.length > 0 || found.mistake !== "";
       if (story && hadStory && fallback.hidden) {
-        history.replaceState(history.state, "", reportsAddress(search));
+        amendAddress({ storyFrom: "", storyTo: "" });
       }
       if (!shownAt && searching) {
         focusList(results.element);

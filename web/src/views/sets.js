@@ -66,7 +66,7 @@ function drawSets({ sets, webhooks, off, violated }) {
           Installed: html(
             "a",
             { href: `#/rules/${set.name}` },
-            `Version ${set.version}, of ${utc(set.appliedAt)}`,
+            `Version ${set.version}, of ${utc(set.appliedAt)} UTC`,
           ),
           "Added webhooks": hosts.join(", "),
         }),
@@ -116,6 +116,9 @@ export function setView(set, wanted) {
 /** @param {{set: string, versions: SetVersion[], version: string, text: string}} shown */
 function drawHistory({ set, versions, version, text }) {
   const latest = versions.at(-1);
+  if (!latest) {
+    return [section(`The set ${set}`, note("It has never had rules."))];
+  }
   const rows = versions
     .toReversed()
     .map((each) => [
@@ -125,20 +128,20 @@ function drawHistory({ set, versions, version, text }) {
         html("a", { href: `#/rules/${set}?version=${each.version}` }, `Version ${each.version}`),
         each === latest && badge("Installed", "good"),
       ),
-      utc(each.appliedAt),
+      html("time", {}, utc(each.appliedAt)),
       author(each),
       described(each.rules.join(", ") || "None", each),
     ]);
   return [
     section(
       `Version ${version} of ${set}`,
-      version !== String(latest?.version) &&
+      version !== String(latest.version) &&
         note(
           "To go back to it: ",
           html("code", {}, `causeline rules revert --set ${set} ${version}`),
         ),
       text ? html("pre", {}, text) : note("It has no rules."),
     ),
-    section("History", table(["Version", "Applied", "By", "Rules"], rows)),
+    section("History", table(["Version", "Applied (UTC)", "By", "Rules"], rows)),
   ];
 }

@@ -1,4 +1,4 @@
-import { go, typedInto } from "../address.js";
+import { amendAddress, go, typedInto } from "../address.js";
 import { get } from "../api.js";
 import { chainPart } from "../diagram/chain.js";
 import { badge, html, note, part, section, show } from "../dom.js";
@@ -16,6 +16,11 @@ import { drawEvent } from "./report.js";
 
 const FIELDS_WIDTH = 80;
 
+/** A story with an open verdict is read again after the first time, and then ever less often. */
+const [AGAIN_LEAST_MS, AGAIN_MOST_MS] = [3_000, 60_000];
+
+/** @typedef {{from?: string, to?: string}} Pinned the times that a story's address must gain */
+
 /** The worst come first. */
 const TONES = /** @type {const} */ ({
   violated: "bad",
@@ -30,9 +35,8 @@ const TONES = /** @type {const} */ ({
 /** The story of any key or actor. @param {Record<string, string>} query of GET /trace @returns {View} */
 export function storyView(query) {
   const subject = query.actor ?? query.key;
-  // A busy actor's latest events are soon others, so Back and a copied link need the story's end.
-  const pin = (/** @type {Story} */ { to }) =>
-    history.replaceState(history.state, "", storyAddress({ to, ...query }));
+  const pin = (/** @type {Pinned} */ times) =>
+    amendAddress({ ...times, ...(times.from && { since: "" }) });
   const story = subject ? storyPart(query, pin) : undefined;
   const body =
     story?.element ??
@@ -92,34 +96,71 @@ function asParameter(input) {
 }
 
 /**
- * One story. Call `load` until it has come.
- * @param {Record<string, string>} query @param {(story: Story) => void} [onShown]
+ * So that Back and a copied link show the same events. An actor's latest are soon others, so it
+ * needs its end. A key's story, and one with an open verdict, needs its start, and may go on.
+ * @param {Story} story @param {Record<string, string>} query @returns {Pinned}
+ */
+function pinned(story, query) {
+  const ends = story.next || (query.actor && !isOpen(story));
+  return query.to ? {} : ends ? { to: story.to } : query.from ? {} : { from: story.from };
+}
+
+/** @param {Story} story */
+function isOpen({ verdicts }) {
+  return verdicts.some(({ outcome }) => outcome === "open");
+}
+
+/**
+ * One story. Call `load` again and again.
+ * @param {Record<string, string>} query @param {(times: Pinned) => void} [onShown]
  */
 export function storyPart(query, onShown) {
   const element = html("div", {}, note("Searching the records…"));
+  let asked = query;
   let job = "";
-  let done = false;
+  let drawn = "";
+  let dueAt = 0;
+  let pause = AGAIN_LEAST_MS;
   async function load() {
-    if (done) {
+    if (performance.now() < dueAt) {
       return;
     }
     try {
       /** @type {Story} */
-      const story = await get("trace", { ...query, job, outline: "true" });
+      const story = await get("trace", { ...asked, job, outline: "true" });
       job = story.progress?.job ?? "";
-      done = !story.progress;
-      show(element, story.progress ? [progress(story, story.progress)] : draw(story, query));
-      if (done && element.isConnected) {
-        onShown?.(story);
+      if (!story.progress) {
+        take(story);
+      } else if (!drawn) {
+        show(element, [progress(story, story.progress)]);
       }
     } catch (failure) {
       const { cause, message } = /** @type {Error} */ (failure);
-      done = cause === 400;
-      if (!done) {
+      if (cause !== 400) {
         throw failure;
       }
+      dueAt = Number.POSITIVE_INFINITY;
       show(element, [html("p", { class: "finding" }, badge("No trace", "bad"), message)]);
     }
+  }
+
+  /** @param {Story} story */
+  function take(story) {
+    const latest = JSON.stringify([story.events, story.verdicts, story.losses]);
+    if (latest !== drawn) {
+      show(element, draw(story, query));
+    }
+    if (!drawn) {
+      const times = pinned(story, query);
+      const { since: _since, ...rest } = query;
+      asked = { ...(times.from ? rest : query), ...times };
+      if (element.isConnected) {
+        onShown?.(times);
+      }
+    }
+    drawn = latest;
+    dueAt = isOpen(story) ? performance.now() + pause : Number.POSITIVE_INFINITY;
+    pause = Math.min(AGAIN_MOST_MS, 1.5 * pause);
   }
   return { element, load };
 }
@@ -203,7 +244,7 @@ function drawEvents(story, whole, subject) {
       ),
     ),
   );
-  const chain = chainPart(details.update);
+  const chain = chainPart(details.update, { inAddress: true });
   const trigger =
     story.focus ?? story.outline?.rows?.find((row) => row.event)?.event ?? events[0].id;
   chain.update({

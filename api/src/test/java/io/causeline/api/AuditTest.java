@@ -39,7 +39,7 @@ class AuditTest {
       sets/{set}/webhooks | {"url":"http://127.0.0.1:1/secret#values"} | webhooks add | docks | on 127.0.0.1, with values
       webhooks/remove | {"id":"HOOK"} | webhooks remove | docks | on 127.0.0.1
       sets/{set} | {"name":"f","text":"second"} | rules apply | docks | version 2
-      sets/{set}/revert | {"version":1} | rules apply | docks | version 3
+      sets/{set}/revert | {"version":1} | rules revert | docks | version 3, as version 1
       sets/{set}/clear | {} | rules clear | docks | version 4
       rules | {"name":"f","text":"any"} | rules apply | default | version
       rules/clear | {} | rules clear | default | version

@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.ReportSearch;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -91,6 +92,8 @@ class LinksTest {
           .containsExactly("https://l.example/" + Samples.id(5));
       assertThat(requireNonNull(context.group()).count()).isEqualTo(3);
       assertThat(requireNonNull(context.group()).everyMs()).isEqualTo(3_000);
+      var latest = new ReportSearch(null, null, null, context.group().id(), context.group().last(), null);
+      assertThat(client.groupsOf(latest)).singleElement().matches(it -> it.everyMs() == null);
 
       assertThatThrownBy(() -> client.setLink("page", "https://c.example/<b>"))
           .hasMessageContaining("the page's address");

@@ -28,6 +28,7 @@ class RuleCommandsTest {
           rules test $D/a.tests                       | 0 | ''
           rules test $D/a.rules $D/wrong.tests        | 1 | ''
           rules test $D                               | 2 | wrong.rules:1:1: no such file
+          rules test $D/capitals                      | 1 | ''
           rules test $D/empty                         | 2 | found no file
           replay --truth $D/empty --rules $D/a.rules  | 2 | holds no ground-truth log
           """)
@@ -38,6 +39,9 @@ class RuleCommandsTest {
     Files.writeString(dir.resolve("a.tests"), "test \"t\" { A sends Ping expect r violated }");
     Files.writeString(dir.resolve("wrong.tests"), "test \"t\" { A sends Ping expect r held }");
     Files.createDirectory(dir.resolve("empty"));
+    Path capitals = Files.createDirectory(dir.resolve("capitals"));
+    Files.copy(dir.resolve("a.rules"), capitals.resolve("b.RULES"));
+    Files.copy(dir.resolve("wrong.tests"), capitals.resolve("b.TESTS"));
     StringWriter err = new StringWriter();
 
     int exit =

@@ -15,6 +15,7 @@ import java.util.TreeMap;
  * @param others the version of each other set
  * @param reads as in {@link AuditEntry}
  * @param alongside by set, further texts that go in with this one, as when a rule moves
+ * @param revertsTo the earlier version whose text this is, or 0
  */
 public record SetEdit(
     String set,
@@ -23,13 +24,21 @@ public record SetEdit(
     Map<String, RuleTags> tags,
     Map<String, Integer> others,
     List<String> reads,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> alongside) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> alongside, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revertsTo) {
   /** The refusal of an edit that must be compiled again. */
   public static final String STALE = "another set of rules was changed meanwhile; ask again";
 
   public SetEdit {
     reads = Objects.requireNonNullElse(reads, List.of());
     alongside = Objects.requireNonNullElse(alongside, Map.of());
+  }
+
+  public SetEdit(String set, String text, List<StoredRules.Definition> rules, Map<String, RuleTags> tags, Map<String, Integer> others, List<String> reads, Map<String, String> alongside) {
+    this(set, text, rules, tags, others, reads, alongside, 0);
+  }
+
+  public SetEdit revertingTo(int version) {
+    return new SetEdit(set, text, rules, tags, others, reads, alongside, version);
   }
 
   /** Every text that it installs, in the order of the sets' names. */

@@ -47,7 +47,7 @@ final class SetEditor {
       ledger.latestChange();
       try {
         nameClauses().join();
-        return changes.editSet(edit(file, ledger.view())).join();
+        return changes.editSet(edit(file, ledger.view()).revertingTo(file.revertsTo())).join();
       } catch (RuleException e) {
         throw Refusal.badInput(String.valueOf(e.getMessage()));
       } catch (CompletionException e) {

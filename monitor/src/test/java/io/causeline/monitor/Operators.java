@@ -217,7 +217,7 @@ final class Operators {
     Changes changes = changes(ledger);
     editorsOf(set).add("" + number);
     certificateByText.putIfAbsent(text, "" + number);
-    new SetEditor(ledger).apply(new SetFile(set, set, text, false, false), changes);
+    new SetEditor(ledger).apply(new SetFile(set, set, text, false, false, 0), changes);
     acknowledged.put(set, text);
   }
 

@@ -169,11 +169,11 @@ final class SetRoutes {
 
   private StoredRules apply(Context http, String set, Requests.ApplyRules file, Changes to) {
     return backend.applyRules(
-        new SetFile(set, file.name(), file.text(), false, restartOthers(http)), to);
+        new SetFile(set, file.name(), file.text(), false, restartOthers(http), 0), to);
   }
 
   private CompletableFuture<Void> clear(Context http, String set, Changes to) {
-    backend.applyRules(new SetFile(set, "", "", true, restartOthers(http)), to);
+    backend.applyRules(new SetFile(set, "", "", true, restartOthers(http), 0), to);
     return completedFuture(null);
   }
 
@@ -181,7 +181,7 @@ final class SetRoutes {
     String set = setOf(http);
     String text = text(set, request.version());
     var old =
-        new SetFile(set, "version " + request.version(), text, text.isEmpty(), restartOthers(http));
+        new SetFile(set, "version " + request.version(), text, text.isEmpty(), restartOthers(http), request.version());
     return completedFuture(file(set, backend.applyRules(old, to)));
   }
 

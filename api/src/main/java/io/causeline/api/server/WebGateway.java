@@ -35,6 +35,7 @@ public final class WebGateway implements AutoCloseable {
             null,
             new Guard(listen.getHostString(), null, List::of),
             routes -> {
+              routes.get("/auth/token", this::checkToken);
               routes.get("/api/v1/*", http -> relay(http, cluster));
               routes.head(Connection.READY, http -> relay(http, cluster));
               routes.post(StudiesClient.TRY, http -> relay(http, cluster));

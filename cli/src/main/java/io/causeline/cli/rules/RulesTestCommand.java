@@ -1,5 +1,6 @@
 package io.causeline.cli.rules;
 
+import java.util.Locale;
 import io.causeline.api.Refusal;
 import io.causeline.cli.reports.ReportText;
 import io.causeline.cli.terminal.Exit;
@@ -91,11 +92,14 @@ final class RulesTestCommand implements Callable<Integer> {
   }
 
   private static boolean is(Path path, String suffix) {
-    return path.toString().endsWith(suffix) && !Files.isDirectory(path);
+    return path.toString().toLowerCase(Locale.ROOT).endsWith(suffix) && !Files.isDirectory(path);
   }
 
   private static Path sibling(Path path, String suffix, String otherSuffix) {
     String name = path.toString();
-    return Path.of(name.substring(0, name.length() - suffix.length()) + otherSuffix);
+    String stem = name.substring(0, name.length() - suffix.length());
+    Path inCapitals = Path.of(stem + otherSuffix.toUpperCase(Locale.ROOT));
+    Path usual = Path.of(stem + otherSuffix);
+    return !Files.exists(usual) && Files.exists(inCapitals) ? inCapitals : usual;
   }
 }

@@ -73,6 +73,10 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
             .sorted()
             .toList();
     String version = "version " + state.nextVersionOf(set, writing);
+    if (edit.revertsTo() != 0) {
+      String rules = names.isEmpty() ? "" : ": " + listed(names);
+      return new Deed("rules revert", set, version + ", as version " + edit.revertsTo() + rules, edit.reads());
+    }
     return "".equals(edit.texts().get(set))
         ? new Deed("rules clear", set, version, edit.reads())
         : new Deed("rules apply", set, version + ": " + listed(names), edit.reads());

@@ -81,7 +81,7 @@ final class GroupReader {
       for (String id : search.group() != null ? List.of(search.group()) : indexes.groupIds()) {
         if (search.rule() == null || indexes.isOfRule(id, search.rule())) {
           tally(search, id, null)
-              .ifPresent(it -> groups.add(group(id, describe.apply(id, it.last), it)));
+              .ifPresent(it -> groups.add(group(search, id, describe.apply(id, it.last), it)));
         }
       }
     }
@@ -98,7 +98,7 @@ final class GroupReader {
     if (search.rule() != null && !search.rule().equals(stored.rule())) {
       return List.of();
     }
-    return tally(search, id, stored.count()).map(it -> group(id, stored, it)).stream().toList();
+    return tally(search, id, stored.count()).map(it -> group(search, id, stored, it)).stream().toList();
   }
 
   /**
@@ -147,7 +147,7 @@ final class GroupReader {
     tallies.forEach(
         (id, tally) -> {
           if (isOfRule(tally.last, search)) {
-            groups.add(group(id, describe.apply(id, tally.last), tally));
+            groups.add(group(search, id, describe.apply(id, tally.last), tally));
           }
         });
     return groups;
@@ -165,7 +165,9 @@ final class GroupReader {
     return requireNonNull(reading.get(Layout.report(Layout.idAt(place)), StoredReport.class));
   }
 
-  private Group group(String id, StoredGroup stored, Tally tally) {
+  private Group group(ReportSearch search, String id, StoredGroup stored, Tally tally) {
+    boolean isWhole =
+ tally.count == stored.count() || (!search.isNarrow() && search.from() == null && search.to() == null);
     return new Group(
         id,
         stored.rule(),
@@ -177,7 +179,7 @@ final class GroupReader {
         Layout.timeAt(tally.last),
         Layout.idAt(tally.last),
         markOf(stored, tally.last),
-        everyMs(id),
+        isWhole ? everyMs(id) : null,
         versions.of(id, stored));
   }
 

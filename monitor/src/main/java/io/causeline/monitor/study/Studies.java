@@ -1,5 +1,9 @@
 package io.causeline.monitor.study;
 
+import io.causeline.wire.Sighting;
+import io.causeline.rules.CatalogCheck;
+import io.causeline.rules.Explanation;
+import java.util.ArrayList;
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
@@ -88,7 +92,8 @@ public final class Studies {
     private Function<TrialRoom, Record> prepare(Study study, Recorded recorded) {
       if (study instanceof Study.OfRules file) {
         RuleSet rules = compile(file, recorded);
-        return room -> new RuleTrial(rules, recorded, keepers, room).run(window);
+        List<String> doubts = doubts(file, rules, recorded);
+        return room -> new RuleTrial(rules, recorded, keepers, room).run(window).warningOf(doubts);
       } else if (study instanceof Study.OfFlows flows) {
         String key = flows.key();
         return room ->
@@ -215,6 +220,17 @@ public final class Studies {
     } catch (RuleException bad) {
       throw Refusal.badInput(String.valueOf(bad.getMessage()));
     }
+  }
+
+  /** What the command warns of before it asks for a trial. */
+  private static List<String> doubts(Study.OfRules file, RuleSet rules, Recorded recorded) {
+    List<String> doubts = new ArrayList<>(Explanation.warnings(rules));
+    try {
+      CatalogCheck.check(file.name(), file.text(), recorded.catalog()).forEach(it -> doubts.add(it.toString()));
+    } catch (RuleException bad) {
+      throw Refusal.badInput(String.valueOf(bad.getMessage()));
+    }
+    return doubts;
   }
 
   /** 0 while checking, or other studies, leave too little. */

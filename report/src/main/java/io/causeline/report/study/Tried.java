@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param from no earlier than the records reach
  * @param to every trigger up to then is counted
  * @param messages how many were read, with those outside that time that its triggers needed
+ * @param warnings of the file's names that the catalog lacks
  */
 public record Tried(
     Instant from,
@@ -23,7 +24,19 @@ public record Tried(
     @Nullable Instant recordsFrom,
     long messages,
     List<OfRule> rules,
-    List<String> notes) {
+    List<String> notes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+  public Tried {
+    warnings = warnings == null ? List.of() : warnings;
+  }
+
+  public Tried(Instant from, Instant to, @Nullable Instant recordsFrom, long messages, List<OfRule> rules, List<String> notes) {
+    this(from, to, recordsFrom, messages, rules, notes, List.of());
+  }
+
+  public Tried warningOf(List<String> doubts) {
+    return new Tried(from, to, recordsFrom, messages, rules, notes, doubts);
+  }
 
   /**
    * One rule's result. Its counts are as in {@code RuleCounts}, and null if it cannot be judged.
