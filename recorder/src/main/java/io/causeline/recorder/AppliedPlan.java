@@ -138,7 +138,7 @@ public final class AppliedPlan {
     assignment = assigned.number();
     plan = assigned.plan();
     idSecret = assigned.node().cluster();
-    secrets = HashedFields.of(plan.hashedFields());
+    secrets = HashedFields.of(plan.hashedFields(), !plan.hashedKinds().isEmpty());
     idScheme = plan.hashedKinds().isEmpty() ? 0 : plan.idScheme(assigned.keyPrint());
     hashesByClass =
         plan.kinds().stream()

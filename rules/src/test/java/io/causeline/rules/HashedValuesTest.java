@@ -1,5 +1,10 @@
 package io.causeline.rules;
 
+import org.apache.pekko.cluster.sharding.typed.ShardingEnvelope;
+import org.apache.pekko.persistence.typed.PersistenceId;
+import org.apache.pekko.actor.Address;
+import org.apache.pekko.actor.RootActorPath;
+import org.apache.pekko.actor.ActorPath;
 import static io.causeline.rules.MarkedValue.MARK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +96,19 @@ class HashedValuesTest {
   @MethodSource("messages")
   void noFieldOrMethodGivesAHashedValue(String hashed, Object message) {
     assertThat(MarkedValue.leaks(message, hashed)).isEmpty();
+  }
+
+  public record Ask(Object from) {}
+
+  static Stream<Object> holdersOfIds() {
+    ActorPath path = new RootActorPath(new Address("pekko", "shop"), "/").child("user").child(MARK);
+    return Stream.of(path, PersistenceId.of("Customer", MARK), new ShardingEnvelope<>(MARK, 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("holdersOfIds")
+  void noFieldOrMethodOfTheFrameworkGivesAHashedId(Object holder) {
+    assertThat(MarkedValue.leaksOfId(new Ask(holder))).isEmpty();
   }
 
   @Test

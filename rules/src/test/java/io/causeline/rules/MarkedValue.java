@@ -40,13 +40,21 @@ final class MarkedValue {
 
   /** The paths that give the value away, although the path {@code hashed} is hashed. */
   static List<String> leaks(Object message, String hashed) {
-    List<String> paths = pathsToMark(message);
-    List<String> giving = giving(message, List.of(), paths);
-    assertThat(giving).as("with no hash").isNotEmpty();
-    return giving(message, List.of(hashed), giving);
+    return leaks(message, new Hashing(List.of(hashed), List.of(), List.of()));
   }
 
-  private static List<String> giving(Object message, List<String> hashed, List<String> paths) {
+  /** The same for the id of an actor, while some kind's ids are hashed. */
+  static List<String> leaksOfId(Object message) {
+    return leaks(message, new Hashing(List.of(), List.of("Customer"), List.of()));
+  }
+
+  private static List<String> leaks(Object message, Hashing hashing) {
+    List<String> giving = giving(message, Hashing.NONE, pathsToMark(message));
+    assertThat(giving).as("with no hash").isNotEmpty();
+    return giving(message, hashing, giving);
+  }
+
+  private static List<String> giving(Object message, Hashing hashed, List<String> paths) {
     List<String> giving = new ArrayList<>();
     for (int from = 0; from < paths.size(); from += PATHS_AT_ONCE) {
       List<String> some = paths.subList(from, Math.min(from + PATHS_AT_ONCE, paths.size()));
@@ -64,9 +72,11 @@ final class MarkedValue {
   /** What leaves an application in which rules may call every method. */
   static Map<String, @Nullable Object> read(
       Object message, List<String> hashed, List<String> shown) {
-    CapturePlan plan =
-        new RuleSet(shown, List.of(), new Hashing(hashed, List.of(), List.of()), List.of())
-            .capturePlan(1);
+    return read(message, new Hashing(hashed, List.of(), List.of()), shown);
+  }
+
+  private static Map<String, @Nullable Object> read(Object message, Hashing hashing, List<String> shown) {
+    CapturePlan plan = new RuleSet(shown, List.of(), hashing, List.of()).capturePlan(1);
     Transcript transcript = new Transcript();
     StringBuilder bytes = new StringBuilder();
     MemoryNode node =

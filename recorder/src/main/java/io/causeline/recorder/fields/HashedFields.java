@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * items.head().card} for {@code items[].card}. It is asked once for each class that a path meets.
  */
 public final class HashedFields {
-  public static final HashedFields NONE = new HashedFields(Set.of(), Set.of());
+  public static final HashedFields NONE = new HashedFields(Set.of(), false, Set.of());
 
   /** These lead into an option, a collection or a tuple, where other ways lead too. */
   private static final Pattern OF_HOLDERS =
@@ -28,15 +28,19 @@ public final class HashedFields {
   /** Each hashed path, as its names. */
   private final Set<List<String>> all;
 
+  /** Whether some kind's ids are hashed. Nothing says of which kind a reference's actor is. */
+  private final boolean hidesIds;
+
   /** What is left of each hashed path that the steps so far have begun. */
   private final Set<List<String>> ahead;
 
-  private HashedFields(Set<List<String>> all, Set<List<String>> ahead) {
+  private HashedFields(Set<List<String>> all, boolean hidesIds, Set<List<String>> ahead) {
+    this.hidesIds = hidesIds;
     this.all = all;
     this.ahead = ahead;
   }
 
-  public static HashedFields of(List<String> hashedPaths) {
+  public static HashedFields of(List<String> hashedPaths, boolean hidesIds) {
     Set<List<String>> all =
         hashedPaths.stream().map(FieldNames::inPath).collect(Collectors.toSet());
     Set<List<String>> shortest = new HashSet<>(all);
@@ -44,11 +48,11 @@ public final class HashedFields {
         path ->
             all.stream()
                 .anyMatch(it -> !it.equals(path) && Collections.indexOfSubList(path, it) >= 0));
-    return new HashedFields(shortest, Set.of());
+    return new HashedFields(shortest, hidesIds, Set.of());
   }
 
   boolean areNone() {
-    return all.isEmpty();
+    return all.isEmpty() && !hidesIds;
   }
 
   /** Whether the steps so far have led to a hashed field. */
@@ -65,13 +69,13 @@ public final class HashedFields {
 
   /** After a step to a member that this class has. */
   HashedFields after(Class<?> owner, String part) {
-    if (all.isEmpty()) {
+    if (areNone()) {
       return this;
     }
     Set<String> sought = all.stream().flatMap(List::stream).collect(Collectors.toSet());
     StoredNames step = new StoredNames(owner, part, sought);
-    if (step.isWorkedOut() && step.mayGive(lastNames())) {
-      return new HashedFields(all, Set.of(List.of()));
+    if ((hidesIds && step.mayGiveAnId()) || (step.isWorkedOut() && step.mayGive(lastNames()))) {
+      return new HashedFields(all, hidesIds, Set.of(List.of()));
     }
     Set<List<String>> next = passing(step.names());
     boolean counts = COUNTING.matcher(part).matches() && !StoredNames.isValue(owner);
@@ -82,7 +86,7 @@ public final class HashedFields {
           .filter(it -> it.isEmpty() || !(isSlot && SLOT.matcher(it.get(0)).matches()))
           .forEach(next::add);
     }
-    return new HashedFields(all, next);
+    return new HashedFields(all, hidesIds, next);
   }
 
   /** After a part whose class is not known: it may be a holder's, or a getter of anything. */
@@ -95,7 +99,7 @@ public final class HashedFields {
     // Whether the step itself reaches a field is found out as it is taken.
     next.remove(List.of());
     next.addAll(ahead);
-    return new HashedFields(all, next);
+    return new HashedFields(all, hidesIds, next);
   }
 
   /** After the {@code key} or the {@code value} of a map's entry. */
@@ -104,7 +108,7 @@ public final class HashedFields {
     ahead.stream()
         .filter(it -> it.isEmpty() || !it.get(0).matches("keys?|keyset|values?"))
         .forEach(next::add);
-    return new HashedFields(all, next);
+    return new HashedFields(all, hidesIds, next);
   }
 
   /** Whether a wrapper's only field has the name of a hashed one. */

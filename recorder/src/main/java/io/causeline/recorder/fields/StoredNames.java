@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.wire.TypeNames;
 import io.causeline.recorder.base.Privileged;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
@@ -29,6 +30,11 @@ final class StoredNames {
 
   /** What protobuf's generator keeps beside the values, to say which of them are set. */
   private static final Pattern SIGN = Pattern.compile(".*Case_|bitField[0-9]+_");
+
+  /** The framework's classes that say nothing but who an actor is, and such fields of others. */
+  private static final Pattern ALL_ID = Pattern.compile(".*[.](ActorPath|PersistenceId|ActorCell)");
+
+  private static final Set<String> ID_FIELDS = Set.of("path", "entityid", "persistenceid", "name");
 
   private final Class<?> owner;
   private final Set<String> names = new HashSet<>();
@@ -70,6 +76,14 @@ final class StoredNames {
   boolean mayGive(Set<String> fields) {
     return !Collections.disjoint(names, fields)
         || (mayReadAll && Privileged.get(() -> mayHold(owner, fields, new HashSet<>())));
+  }
+
+  /** Whether it reads the framework's own note of an actor's name, path or id. */
+  boolean mayGiveAnId() {
+    List<String> types = Supertypes.namesOf(owner).stream().map(TypeNames::belowRoot).toList();
+    boolean isFrameworks = !TypeNames.belowRoot(owner.getName()).isEmpty();
+    return types.stream().anyMatch(it -> ALL_ID.matcher(it).matches())
+        || (isFrameworks && (isWorkedOut || !Collections.disjoint(names, ID_FIELDS)));
   }
 
   static boolean isValue(Class<?> type) {

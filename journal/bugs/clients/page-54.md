@@ -1,0 +1,11 @@
+# page-54: a trial on the page did not name a misspelling
+
+**Found by** a tester, in Chromium.
+
+**How it showed.** `RequestRelease(shipmnt: s)` got the advice to install `show shipmnt`, and `receives` for `sends` only "No trigger".
+
+**Cause.** The command checked the file against the catalog by itself.
+
+**Fix.** The monitor gives the same `warnings` with its answer, and the page shows them first.
+
+**Tests.** `TraceIT`, and in `web/test/keeping.js` "a trial shows the catalog's warnings".
