@@ -86,7 +86,10 @@ export function incidents(gaps) {
       rules: [...new Set(parts.flatMap((gap) => gap.rules))],
       from: first.from,
       to: last.to,
-      suspects: parts.flatMap((gap) => gap.suspects ?? []),
+      // What 0.8.0 has stored may list one under several parts.
+      suspects: [
+        ...new Map(all.flatMap((gap) => gap.suspects ?? []).map((it) => [it.id, it])).values(),
+      ],
       head,
       parts,
     };
@@ -104,57 +107,85 @@ export function isCheckedLate({ checkedLate = {}, keyRanges, suspects }) {
   return !suspects?.length && done.length >= (keyRanges?.length ?? KEY_RANGES);
 }
 
+/** @typedef {{triggers: number, isShared: boolean, isWhole: boolean}} Left as `causeline gaps` has it */
+
 /**
- * The triggers that an incident's parts name, which were seen and are left unchecked, each once.
- * Undefined if not all of that time has been counted.
- * @param {Incident} incident @param {LeftTriggers} [left]
+ * Gives a function that counts the triggers which an incident's parts name, and which were seen and
+ * are left unchecked so far. It gives nothing if the counts of the incident's start are not kept.
+ * @param {Incident[]} all @param {LeftTriggers} [left]
  */
-export function triggersLeft({ parts, to }, left) {
-  if (!left || (to && millis(to) >= millis(left.through))) {
-    return undefined;
-  }
+export function leftCounter(all, left) {
+  const cells = new Map(all.map((it) => [it.id, left ? cellsOf(it, left) : new Map()]));
+  const owners = Map.groupBy(
+    [...cells.values()].flatMap((own) => [...own.keys()]),
+    (cell) => cell,
+  );
+  /** @param {Incident} incident @returns {Left | undefined} */
+  return ({ id, parts, to }) => {
+    const isKept = (/** @type {Gap} */ part) =>
+      part.rules.every((name) => millis(part.from) > millis(left?.rules[name]?.after ?? ""));
+    const own = [...(cells.get(id) ?? [])];
+    return left && parts.every(isKept)
+      ? {
+          triggers: own.reduce((sum, [, triggers]) => sum + triggers, 0),
+          isShared: own.some(([cell]) => (owners.get(cell)?.length ?? 0) > 1),
+          isWhole: !!to && millis(to) < millis(left.through),
+        }
+      : undefined;
+  };
+}
+
+/** By rule and second, the triggers that its parts name. @param {Incident} incident @param {LeftTriggers} left */
+function cellsOf({ parts }, left) {
   /** @type {Map<string, number>} */
   const counted = new Map();
-  for (const part of parts) {
+  for (const part of parts.filter(namesTriggers)) {
     const [from, end] = spanOf(part);
-    const namesTriggers = (part.keys || part.keyRanges) && part.cause !== "behind";
-    const stands = namesTriggers && !isCheckedLate({ ...part, suspects: [] });
     for (const name of part.rules) {
-      const rule = left.rules[name];
-      if (!rule || from <= millis(rule.after)) {
-        return undefined;
-      }
-      for (const [second, triggers] of Object.entries(stands ? rule.bySecond : {})) {
+      for (const [second, triggers] of Object.entries(left.rules[name]?.bySecond ?? {})) {
         if (Number(second) >= Math.floor(from / 1000) && Number(second) * 1000 <= end) {
           counted.set(`${name} ${second}`, triggers);
         }
       }
     }
   }
-  return [...counted.values()].reduce((sum, triggers) => sum + triggers, 0);
+  return counted;
+}
+
+/** @param {Gap} part */
+function namesTriggers(part) {
+  const isOfSome = part.keys || part.listsKeys || part.keyRanges;
+  return isOfSome && part.cause !== "behind" && !isCheckedLate({ ...part, suspects: [] });
+}
+
+/** @param {Left | undefined} left */
+export function leftBadge(left) {
+  const most = left?.isShared ? "at most " : "";
+  return (
+    !!left?.triggers &&
+    badge(
+      `${most}${plural(left.triggers, "trigger")} left${left.isWhole ? "" : " so far"}`,
+      "doubt",
+    )
+  );
 }
 
 /**
  * What late checking has made of a gap, or of an incident's parts.
- * @param {Gap[]} gaps @param {number} [counted] as `triggersLeft` gives it
+ * @param {Gap[]} gaps @param {Left} [counted]
  */
 export function lateMark(gaps, counted) {
   const ranges = gaps.flatMap((gap) => Object.entries(gap.checkedLate ?? {}));
   // Parts overlap, so their own numbers cannot be added.
   const own = gaps.length === 1 ? ranges.reduce((sum, [, triggers]) => sum + triggers, 0) : 0;
-  const left = counted ?? own;
+  const isWhole = ranges.length >= (gaps[0]?.keyRanges?.length ?? KEY_RANGES);
+  const left = leftBadge(counted ?? { triggers: own, isShared: false, isWhole });
   const where = plural(new Set(ranges.map(([range]) => range)).size, "key range");
   const partly = gaps.every((gap) => gap.checkedLate)
     ? `Checked late in ${where}`
     : "Partly checked late";
   const words = gaps.every(isCheckedLate) ? "Checked late" : partly;
   return (
-    (ranges.length > 0 || left > 0) &&
-    html(
-      "span",
-      {},
-      ranges.length > 0 && badge(words, "late"),
-      left > 0 && badge(`${plural(left, "trigger")} left`, "doubt"),
-    )
+    (ranges.length > 0 || left) && html("span", {}, ranges.length > 0 && badge(words, "late"), left)
   );
 }

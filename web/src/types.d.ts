@@ -141,6 +141,7 @@ interface Gap {
   beforeJoining?: boolean;
   wallClocksAheadMs?: number;
   keys?: Values[];
+  listsKeys?: boolean;
   keyRanges?: number[];
   checkedLate?: Record<string, number>;
   cause?: string;

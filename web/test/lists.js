@@ -124,20 +124,32 @@ export function listTests(given) {
     const at = (/** @type {number} */ second) => new Date(second * 1000).toISOString();
     const start = Math.floor(Date.now() / 1000) - 100;
     const checkedLate = { ...EVERY_RANGE, 3: 7 };
-    const first = gap("a", { rules: ["r"], from: at(start), to: at(start + 9), checkedLate });
+    const first = gap("a", {
+      rules: ["r"],
+      from: at(start),
+      to: at(start + 9),
+      checkedLate,
+      listsKeys: true,
+    });
     const part = { ...first, id: "b", incident: "a", from: at(start + 5), to: at(start + 20) };
-    const bySecond = { [start - 1]: 100, [start + 6]: 7, [start + 20]: 2, [start + 21]: 100 };
     for (const [through, says] of /** @type {const} */ ([
       [start + 30, ["9 triggers left"]],
-      [start + 15, []],
+      [start + 15, ["7 triggers left so far"]],
     ])) {
+      const later = through > start + 21 && { [start + 20]: 2, [start + 21]: 100 };
+      const bySecond = { [start - 1]: 100, [start + 6]: 7, ...later };
       const left = { through: at(through), rules: { r: { after: at(0), bySecond } } };
       const { page } = await open("coverage", {
         gaps: feed("l", first, part),
+        "gaps/a": first,
         coverage: { running: [], removed: {}, left },
       });
       await page.getByRole("heading", { name: "1 gap" }).waitFor();
       assert.deepEqual(await page.locator("tbody .badge.doubt").allInnerTexts(), says);
+
+      await page.getByRole("table").getByRole("link", { name: "gap a" }).click();
+      await page.locator("h1").getByText(says[0]).waitFor();
+      await page.getByRole("row", { name: /^r \S+ \S+ \S+ \S+ 2$/ }).waitFor();
       await page.close();
     }
   });

@@ -1,7 +1,7 @@
 import { get } from "../api.js";
 import { badge, holder, html, note, part, patch, section, show, svg, table } from "../dom.js";
 import { clipped, count, duration, idleness, millis, plural, utc } from "../format.js";
-import { allGaps, incidents, isCheckedLate, lateMark, triggersLeft } from "../gaps.js";
+import { allGaps, incidents, isCheckedLate, lateMark, leftCounter } from "../gaps.js";
 import { between, common, installed, spanOf } from "../spans.js";
 
 /** @typedef {import("../spans.js").CheckedTimes} CheckedTimes */
@@ -82,9 +82,10 @@ export function coverageView(label = "10 min") {
       const whole = incidents(sorted).sort(
         (a, b) => Number(!b.to) - Number(!a.to) || shownFrom(b) - shownFrom(a),
       );
+      const leftBy = leftCounter(whole, times.left);
       const shown = whole
         .filter(isInSpan)
-        .map((it, at) => ({ ...it, left: at < GAPS_LISTED ? triggersLeft(it, times.left) : 0 }));
+        .map((it, at) => ({ ...it, left: at < GAPS_LISTED ? leftBy(it) : undefined }));
       const rows = {
         shown,
         earlier: whole.length - shown.length,
@@ -266,7 +267,7 @@ function rulesText(names) {
   return names.length > 3 ? plural(names.length, "rule") : names.join(", ");
 }
 
-/** @param {{shown: (Incident & {left: number | undefined})[], earlier: number, none: string}} list */
+/** @param {{shown: (Incident & {left: import("../gaps.js").Left | undefined})[], earlier: number, none: string}} list */
 function drawGaps({ shown: gaps, earlier, none }) {
   const others = earlier > 0 && note(`${plural(earlier, "gap")} ended before this time.`);
   if (gaps.length === 0) {

@@ -1,7 +1,8 @@
 import { get } from "../api.js";
 import { badge, facts, html, note, part, section, table } from "../dom.js";
 import { count, duration, millis, plural, utc, values } from "../format.js";
-import { allGaps, incidents, KEY_RANGES, lateMark } from "../gaps.js";
+import { allGaps, incidents, KEY_RANGES, lateMark, leftBadge, leftCounter } from "../gaps.js";
+import { spanOf } from "../spans.js";
 import { reportTable } from "./reports.js";
 
 const KEYS_LISTED = 100;
@@ -14,14 +15,17 @@ export function gapView(id) {
     title: "Gap",
     element: page.element,
     async refresh(status) {
-      /** @type {[Gap, Gap[]]} */
-      const [gap, all] = await Promise.all([
+      /** @type {[Gap, Gap[], import("../spans.js").CheckedTimes]} */
+      const [gap, all, times] = await Promise.all([
         get(`gaps/${id}`, { chains: "false" }),
         allGaps(status),
+        get("coverage"),
       ]);
       const incident = gap.incident ?? gap.id;
       const others = all.filter((it) => (it.incident ?? it.id) === incident && it.id !== gap.id);
-      page.update({ gap, others });
+      const whole = incidents(all);
+      const own = whole.find((it) => it.id === incident);
+      page.update({ gap, others, left: own && leftCounter(whole, times.left)(own) });
     },
   };
 }
@@ -48,6 +52,24 @@ function extent(gap) {
   };
 }
 
+/** An incident may have hundreds of parts. @param {Gap[]} parts */
+function drawByRule(parts) {
+  const named = parts.flatMap((part) => part.rules.map((rule) => ({ rule, span: spanOf(part) })));
+  const time = (/** @type {number} */ at) =>
+    at === Infinity
+      ? "still open"
+      : html("time", {}, utc(new Date(at).toISOString(), parts[0]?.wallClocksAheadMs));
+  const rows = [...Map.groupBy(named, ({ rule }) => rule)]
+    .toSorted(([a], [b]) => a.localeCompare(b))
+    .map(([rule, own]) => [
+      rule,
+      time(own.reduce((least, { span }) => Math.min(least, span[0]), Infinity)),
+      time(own.reduce((most, { span }) => Math.max(most, span[1]), 0)),
+      count(own.length),
+    ]);
+  return table(["Rule", "From (UTC)", "To (UTC)", "#Parts"], rows);
+}
+
 /** @param {Gap[]} others */
 function drawOthers(others) {
   const rows = others
@@ -66,13 +88,14 @@ function drawOthers(others) {
   );
 }
 
-/** @param {{gap: Gap, others: Gap[]}} incident */
-function draw({ gap, others }) {
-  const suspects = [gap, ...others].flatMap((it) => it.suspects ?? []);
+/** @param {{gap: Gap, others: Gap[], left: import("../gaps.js").Left | undefined}} incident */
+function draw({ gap, others, left }) {
   const [whole = gap] = incidents([gap, ...others]);
+  const suspects = whole.suspects ?? [];
   return [
-    html("h1", {}, badge(whole.to ? "Gap" : "Open gap", "doubt"), gap.reason),
-    others.length > 0 && section("The whole incident", facts(extent(whole))),
+    html("h1", {}, badge(whole.to ? "Gap" : "Open gap", "doubt"), leftBadge(left), gap.reason),
+    others.length > 0 &&
+      section("The whole incident", facts(extent(whole)), drawByRule([gap, ...others])),
     section(
       others.length > 0 ? "Triggers left unchecked by this part" : "Triggers left unchecked",
       facts({

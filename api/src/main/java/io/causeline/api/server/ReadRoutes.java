@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -230,7 +231,11 @@ final class ReadRoutes {
     Page page =
         listing(
             key, new Following(backend, turns, gapsAhead, http, after(http)).gaps(limit, brief));
-    answer(http, brief || Query.flag(http, "keys", true) ? page : withoutKeys(page));
+    if (brief || Query.flag(http, "keys", true)) {
+      answer(http, page);
+    } else {
+      http.json(withoutKeys(page, Query.flag(http, "chains", true) ? Json.MAPPER : WITHOUT_CHAINS));
+    }
   }
 
   /** Only the gaps that list a key with this value, if one is given. */
@@ -249,12 +254,19 @@ final class ReadRoutes {
             .anyMatch(SoughtKey.of(value)::is);
   }
 
-  private static Page withoutKeys(Page gaps) {
+  /** A gap with no {@code keys} would pass for one of every key, so it says that it lists some. */
+  private static JsonNode withoutKeys(Page gaps, ObjectMapper mapper) {
     List<Change> changes =
         gaps.changes().stream()
             .map(it -> Change.of(it.position(), requireNonNull(it.gap()).withKeys(null)))
             .toList();
-    return gaps.with(changes);
+    JsonNode page = mapper.valueToTree(gaps.with(changes));
+    for (int at = 0; at < changes.size(); at++) {
+      if (requireNonNull(gaps.changes().get(at).gap()).keys() != null) {
+        ((ObjectNode) page.get("changes").get(at).get("gap")).put("listsKeys", true);
+      }
+    }
+    return page;
   }
 
   private void gap(Context http) {

@@ -188,12 +188,16 @@ final class Backlog {
     return News.OfGap.of(change.position(), Objects.requireNonNull(change.gap()));
   }
 
-  /** Empty if it has been deleted, or has a later version, which is posted in its own turn. */
-  Optional<News> at(long position) {
+  /**
+   * Empty if it has been deleted, or has a later version that is posted in its own turn. A gap's
+   * may pass for old news there, so that is given as it is now.
+   */
+  Optional<News> at(long position, String id) {
     return feedAfter(position - 1, proven).changes(1).changes().stream()
         .filter(change -> change.position() == position)
         .map(Backlog::newsOf)
-        .findAny();
+        .findAny()
+        .or(() -> proven.gap(id).map(gap -> News.OfGap.of(position, gap)));
   }
 
   private Feed feedAfter(long position, StoredFindings archive) {

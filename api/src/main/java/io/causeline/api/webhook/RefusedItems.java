@@ -45,7 +45,7 @@ final class RefusedItems {
   /**
    * It does not put the next round off, or a receiver that often refuses would never have one.
    *
-   * @param id empty unless the item's deletion is to be counted
+   * @param id that of a gap, or of a report whose deletion is to be counted; else empty
    */
   void add(long change, String id)
       throws InterruptedException, ExecutionException, TimeoutException {

@@ -166,7 +166,7 @@ final class Webhook implements Runnable {
         refused(news.size(), answer);
         return;
       } else if (!answer.isOwnFault()) {
-        lists.blamed.add(first.position(), "");
+        lists.blamed.add(first.position(), first instanceof News.OfGap ? first.id() : "");
         endTakingBack(first, lists.failed);
         passOver(first, answer);
         from.remove(1);
@@ -217,9 +217,11 @@ final class Webhook implements Runnable {
     List<News> items = new ArrayList<>();
     List<Long> gone = new ArrayList<>();
     for (StoredFindings.Change<String> due : list.due(nanos.getAsLong())) {
-      Optional<News> item = from.at(due.sequence());
+      Optional<News> item = from.at(due.sequence(), due.value());
       item.ifPresentOrElse(items::add, () -> gone.add(due.sequence()));
-      if (item.isEmpty() && !due.value().isEmpty() && from.isDeleted(due.value())) {
+      // What the receiver has blamed was counted then.
+      boolean counts = list.equals(Objects.requireNonNull(refused).failed) && !due.value().isEmpty();
+      if (item.isEmpty() && counts && from.isDeleted(due.value())) {
         from.countGivenUp();
       }
     }

@@ -389,6 +389,23 @@ class WebhookTest {
         .containsExactlyInAnyOrder(true, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 500})
+  void aGapThatWasSetAsideArrivesThoughItIsRestated(int refusal) {
+    String id = "restated-" + refusal;
+    status = body -> body.contains(id) ? refusal : 204;
+    monitor.store(List.of(), Samples.gap(id, true, List.of("r")));
+    run(40);
+    monitor.store(List.of(), Samples.gap(id, true, List.of("r", "added")));
+    run(40);
+    status = body -> 204;
+    run(400);
+
+    assertThat(taken.stream().flatMap(it -> it.gaps().stream()))
+        .singleElement()
+        .matches(it -> it.id().equals(id) && it.rules().contains("added"));
+  }
+
   @Test
   void aGapThatWasSetAsideIsNotPostedAfterItsLaterVersion() {
     status = body -> body.contains("overtaken") ? 500 : 204;

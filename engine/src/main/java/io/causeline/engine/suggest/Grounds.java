@@ -122,7 +122,7 @@ record Grounds(Drafts.Draft draft, Tried.@Nullable OfRule mined, Tried.@Nullable
     int broken = pair.triggers - pair.ordered;
     return broken == 0
         ? ""
-        : ", but not in %d of %d cases".formatted(broken, pair.triggers)
+        : ", but not in %d of the %d cases that were read".formatted(broken, pair.triggers)
             + (pair.reversed == 0
                 ? ""
                 : ", of which " + pair.reversed + " had it the other way round");

@@ -145,20 +145,18 @@ public final class GapWriter {
         cursor -> byCursor.apply(cursor).wantsGap(old.gap(), rules));
   }
 
-  /** Takes back a closed gap that hid nothing, unless a webhook has yet to get its end. */
+  /** Takes back a closed gap that hid nothing. Readers and webhooks still get its end. */
   void withdraw(String id, Function<String, Audience> byCursor, StoredRules rules) {
     StoredGap old = writing.get(Layout.gap(id), StoredGap.class);
-    if (old != null
-        && old.gap().to() != null
-        && head.cursors.keySet().stream()
-            .noneMatch(
-                it ->
-                    head.isUnread(old.sequence(), it)
-                        && byCursor.apply(it).wantsGap(old.gap(), rules))) {
+    if (old == null || old.gap().to() == null) {
+      return;
+    }
+    if (OldEntries.keepsEndsOfWithdrawnGaps(head.entryFormat)) {
       remove(id, old);
-      if (OldEntries.keepsEndsOfWithdrawnGaps(head.entryFormat)) {
-        WithdrawnGaps.keep(old, writing);
-      }
+      WithdrawnGaps.keep(old, writing);
+    } else if (head.cursors.keySet().stream()
+        .noneMatch(it -> head.isUnread(old.sequence(), it) && byCursor.apply(it).wantsGap(old.gap(), rules))) {
+      remove(id, old);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import java.time.Instant;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -153,6 +154,10 @@ class CoverageTest {
         all.stream().collect(toMap(it -> it, it -> judged())));
     assertThat(store.archive().leftTriggers().in(incident, List.of(incident)))
         .hasValue(new LeftTriggers.Count(3L * Keys.PARTITIONS, false));
+    var ahead = new Incident(incident.id(), List.of(SILENCE.endingAt(Instant.ofEpochSecond(now + 45)), incident.parts().get(1)));
+    assertThat(store.archive().leftTriggers().in(ahead, List.of(ahead)))
+        .as("while its end has yet to be counted")
+        .hasValue(new LeftTriggers.Count(3L * Keys.PARTITIONS, false, false));
 
     var pause =
         new Incident("pause", List.of(gap("pause", Cause.NODE_SILENT, 1, 4, List.of("a"), null)));

@@ -16,20 +16,21 @@ class WithdrawnGapTest {
   private static final long TIME = 2_000_000;
 
   @Test
-  void aGapForAClassThatHasComeGoesOnceEachWebhookHasItsEndAndIsNoDeletion() {
+  void aGapForAClassThatHasComeGoesWhateverAWebhookHasReadAndLeavesItsEndForThat() {
     try (var store = new SimStore(List.of(new Member("a", "", "a", "", "")))) {
       store.found(false, TIME);
       Gap open = new Gap(ID, List.of("r"), Instant.EPOCH, null, "", null, null, null, List.of());
       store.submit(findings(List.of(open), List.of(ID)), TIME);
       assertThat(store.view().gaps()).as("an open one stays").isOne();
 
-      store.advanceCursor("hook", store.view().sequence(), TIME);
+      long read = store.view().sequence();
+      store.advanceCursor("hook", read, TIME);
       Gap closed = open.endingAt(Instant.ofEpochSecond(1)).checkedLateIn(0, 0);
       store.submit(findings(List.of(closed), List.of(ID)), TIME);
-      assertThat(store.view().gaps()).as("while the webhook is behind").isOne();
 
-      store.advanceCursor("hook", store.view().sequence(), TIME);
-      store.submit(findings(List.of(), List.of(ID)), TIME);
+      assertThat(store.archive().gapsAfter(read, 9))
+          .singleElement()
+          .matches(it -> it.value().id().equals(ID) && it.value().to() != null);
       assertThat(store.view().gaps()).isZero();
       assertThat(store.view().storage().agentNotes().gaps()).isEmpty();
       assertThat(store.view().storage().deletedThrough()).isZero();

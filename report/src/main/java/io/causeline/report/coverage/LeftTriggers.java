@@ -65,17 +65,23 @@ public record LeftTriggers(Instant through, Map<String, OfRule> rules) {
     return new LeftTriggers(Times.instant(through), rules);
   }
 
-  /** {@code isShared} says that some of them may be another incident's. */
-  public record Count(long triggers, boolean isShared) {}
+  /**
+   * The triggers that one incident has left.
+   *
+   * @param isShared whether some of them may be another incident's
+   * @param isWhole false while some of its time has yet to be counted
+   */
+  public record Count(long triggers, boolean isShared, boolean isWhole) {
+    public Count(long triggers, boolean isShared) {
+      this(triggers, isShared, true);
+    }
+  }
 
   private record Cell(String rule, long second) {}
 
-  /**
-   * Those that an incident has left, and for an open one, so far. Empty if not all of its time has
-   * been counted.
-   */
+  /** Those that an incident has left so far. Empty if the counts of its start are not kept. */
   public Optional<Count> in(Incident incident, List<Incident> all) {
-    if (!incident.shownParts().stream().allMatch(part -> isCounted(part, incident.isOpen()))) {
+    if (!incident.shownParts().stream().allMatch(this::isCounted)) {
       return Optional.empty();
     }
     Set<Cell> own = cellsOf(incident).collect(Collectors.toSet());
@@ -86,12 +92,13 @@ public record LeftTriggers(Instant through, Map<String, OfRule> rules) {
                 .filter(other -> !other.id().equals(incident.id()))
                 .flatMap(this::cellsOf)
                 .anyMatch(own::contains);
-    return Optional.of(new Count(left, isShared));
+    boolean isWhole =
+        incident.shownParts().stream().allMatch(it -> it.to() != null && it.to().isBefore(through));
+    return Optional.of(new Count(left, isShared, isWhole));
   }
 
-  private boolean isCounted(Gap part, boolean isOpen) {
-    return (isOpen || (part.to() != null && part.to().isBefore(through)))
-        && part.rules().stream()
+  private boolean isCounted(Gap part) {
+    return part.rules().stream()
             .map(rules::get)
             .allMatch(rule -> rule != null && part.from().isAfter(rule.after));
   }
