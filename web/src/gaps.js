@@ -179,7 +179,7 @@ export function lateMark(gaps, counted) {
   // Parts overlap, so their own numbers cannot be added.
   const own = gaps.length === 1 ? ranges.reduce((sum, [, triggers]) => sum + triggers, 0) : 0;
   const isWhole = ranges.length >= (gaps[0]?.keyRanges?.length ?? KEY_RANGES);
-  const left = leftBadge(counted ?? { triggers: own, isShared: false, isWhole });
+  const left = leftBadge(counted?.triggers ? counted : { triggers: own, isShared: false, isWhole });
   const where = plural(new Set(ranges.map(([range]) => range)).size, "key range");
   const partly = gaps.every((gap) => gap.checkedLate)
     ? `Checked late in ${where}`

@@ -51,10 +51,19 @@ const leftIn = (text) =>
     ?.replaceAll(",", "")
     .toLowerCase();
 
-/** By each incident's id, the triggers that it has left. */
-async function printedGaps() {
+/**
+ * By each incident's id, the triggers that it has left.
+ * @param {boolean} [ofRows] a row with no count shows what late checking left of a single gap
+ */
+async function printedGaps(ofRows) {
   const blocks = (await cluster.run("gaps")).split(/^(?:OPEN )?GAP /m).slice(1);
-  return Object.fromEntries(blocks.map((it) => [it.match(/^ +id +(\S+)/m)?.[1], leftIn(it)]));
+  const own = (/** @type {string} */ block) =>
+    ofRows && !block.includes("also unchecked")
+      ? block.match(/which left ([1-9][\d,]*) trigger/)?.[1]?.replaceAll(",", "")
+      : undefined;
+  return Object.fromEntries(
+    blocks.map((it) => [it.match(/^ +id +(\S+)/m)?.[1], leftIn(it) ?? own(it)]),
+  );
 }
 
 async function listedGaps() {
@@ -72,7 +81,7 @@ async function listedGaps() {
 test("after a pause and a kill, Coverage and each gap's screen have the command's gaps and counts", async () => {
   const gaps = await agreed(
     async () => Object.fromEntries((await listedGaps()).map(({ id, left }) => [id, left])),
-    printedGaps,
+    () => printedGaps(true),
   );
   assert.ok(Object.keys(gaps).length >= 2 && Object.values(gaps).some(Boolean));
 
