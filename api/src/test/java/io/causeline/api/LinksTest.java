@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import io.causeline.ledger.ReportSearch;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.causeline.api.server.ApiServer;
 import io.causeline.api.server.LinkTemplate;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.report.Report;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -92,7 +92,8 @@ class LinksTest {
           .containsExactly("https://l.example/" + Samples.id(5));
       assertThat(requireNonNull(context.group()).count()).isEqualTo(3);
       assertThat(requireNonNull(context.group()).everyMs()).isEqualTo(3_000);
-      var latest = new ReportSearch(null, null, null, context.group().id(), context.group().last(), null);
+      var latest =
+          new ReportSearch(null, null, null, context.group().id(), context.group().last(), null);
       assertThat(client.groupsOf(latest)).singleElement().matches(it -> it.everyMs() == null);
 
       assertThatThrownBy(() -> client.setLink("page", "https://c.example/<b>"))

@@ -150,7 +150,9 @@ public final class TestMonitor implements Backend, AutoCloseable {
     var others = ledger.view().rules().versionsBeside(file.set());
     try {
       return changes
-          .editSet(new SetEdit(file.set(), file.text(), List.of(), Map.of(), others).revertingTo(file.revertsTo()))
+          .editSet(
+              new SetEdit(file.set(), file.text(), List.of(), Map.of(), others)
+                  .revertingTo(file.revertsTo()))
           .join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;

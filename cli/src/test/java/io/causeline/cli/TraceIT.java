@@ -176,7 +176,8 @@ class TraceIT {
         .contains("cannot be judged: `Gateway sends Book` was not recorded")
         .doesNotContain("violated");
     var misspelt =
-        new Study.OfRules("f", "rule r { never Shipment receives Book(shipmnt: s) }", Period.ofLast("1h"));
+        new Study.OfRules(
+            "f", "rule r { never Shipment receives Book(shipmnt: s) }", Period.ofLast("1h"));
     assertThat(new StudiesClient(reader, progress -> {}).tryRules(misspelt).warnings())
         .anyMatch(it -> it.contains("did you mean 'shipment'"));
     Packaged.Result bad = causeline("rules", "try", draft, "--since=soon");

@@ -24,7 +24,8 @@ public record SetEdit(
     Map<String, RuleTags> tags,
     Map<String, Integer> others,
     List<String> reads,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> alongside, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revertsTo) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> alongside,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revertsTo) {
   /** The refusal of an edit that must be compiled again. */
   public static final String STALE = "another set of rules was changed meanwhile; ask again";
 
@@ -33,7 +34,14 @@ public record SetEdit(
     alongside = Objects.requireNonNullElse(alongside, Map.of());
   }
 
-  public SetEdit(String set, String text, List<StoredRules.Definition> rules, Map<String, RuleTags> tags, Map<String, Integer> others, List<String> reads, Map<String, String> alongside) {
+  public SetEdit(
+      String set,
+      String text,
+      List<StoredRules.Definition> rules,
+      Map<String, RuleTags> tags,
+      Map<String, Integer> others,
+      List<String> reads,
+      Map<String, String> alongside) {
     this(set, text, rules, tags, others, reads, alongside, 0);
   }
 

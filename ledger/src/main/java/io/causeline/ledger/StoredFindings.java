@@ -185,7 +185,8 @@ public interface StoredFindings {
    * @param first the earliest {@code settledAt}
    * @param example the id of the latest report
    * @param mark null unless it is muted or resolved
-   * @param everyMs the mean time between its latest reports, unless it has only one, or a search has picked some
+   * @param everyMs the mean time between its latest reports, unless it has only one, or a search
+   *     has picked some
    * @param versions null unless some node of its reports has a version
    */
   record Group(

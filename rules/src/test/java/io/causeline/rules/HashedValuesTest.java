@@ -1,10 +1,5 @@
 package io.causeline.rules;
 
-import org.apache.pekko.cluster.sharding.typed.ShardingEnvelope;
-import org.apache.pekko.persistence.typed.PersistenceId;
-import org.apache.pekko.actor.Address;
-import org.apache.pekko.actor.RootActorPath;
-import org.apache.pekko.actor.ActorPath;
 import static io.causeline.rules.MarkedValue.MARK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +14,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.pekko.actor.ActorPath;
+import org.apache.pekko.actor.Address;
+import org.apache.pekko.actor.RootActorPath;
+import org.apache.pekko.cluster.sharding.typed.ShardingEnvelope;
+import org.apache.pekko.persistence.typed.PersistenceId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;

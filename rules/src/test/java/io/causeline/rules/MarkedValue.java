@@ -75,7 +75,8 @@ final class MarkedValue {
     return read(message, new Hashing(hashed, List.of(), List.of()), shown);
   }
 
-  private static Map<String, @Nullable Object> read(Object message, Hashing hashing, List<String> shown) {
+  private static Map<String, @Nullable Object> read(
+      Object message, Hashing hashing, List<String> shown) {
     CapturePlan plan = new RuleSet(shown, List.of(), hashing, List.of()).capturePlan(1);
     Transcript transcript = new Transcript();
     StringBuilder bytes = new StringBuilder();

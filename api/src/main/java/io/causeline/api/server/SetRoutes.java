@@ -181,7 +181,13 @@ final class SetRoutes {
     String set = setOf(http);
     String text = text(set, request.version());
     var old =
-        new SetFile(set, "version " + request.version(), text, text.isEmpty(), restartOthers(http), request.version());
+        new SetFile(
+            set,
+            "version " + request.version(),
+            text,
+            text.isEmpty(),
+            restartOthers(http),
+            request.version());
     return completedFuture(file(set, backend.applyRules(old, to)));
   }
 

@@ -220,7 +220,8 @@ final class Webhook implements Runnable {
       Optional<News> item = from.at(due.sequence(), due.value());
       item.ifPresentOrElse(items::add, () -> gone.add(due.sequence()));
       // What the receiver has blamed was counted then.
-      boolean counts = list.equals(Objects.requireNonNull(refused).failed) && !due.value().isEmpty();
+      boolean counts =
+          list.equals(Objects.requireNonNull(refused).failed) && !due.value().isEmpty();
       if (item.isEmpty() && counts && from.isDeleted(due.value())) {
         from.countGivenUp();
       }

@@ -170,7 +170,8 @@ public final class ReportText {
             count ->
                 (count.isShared() ? "at most " : "")
                     + Text.count(count.triggers(), "trigger")
-                    + " of its rules and time, seen and unchecked" + (count.isWhole() ? "" : " so far"))
+                    + " of its rules and time, seen and unchecked"
+                    + (count.isWhole() ? "" : " so far"))
         .ifPresent(count -> page.fact("left", count));
     return page.text + (byRule.isEmpty() ? "" : "\n" + table.toString().indent(2));
   }

@@ -1,6 +1,5 @@
 package io.causeline.cli.rules;
 
-import java.util.Locale;
 import io.causeline.api.Refusal;
 import io.causeline.cli.reports.ReportText;
 import io.causeline.cli.terminal.Exit;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;

@@ -75,7 +75,8 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
     String version = "version " + state.nextVersionOf(set, writing);
     if (edit.revertsTo() != 0) {
       String rules = names.isEmpty() ? "" : ": " + listed(names);
-      return new Deed("rules revert", set, version + ", as version " + edit.revertsTo() + rules, edit.reads());
+      return new Deed(
+          "rules revert", set, version + ", as version " + edit.revertsTo() + rules, edit.reads());
     }
     return "".equals(edit.texts().get(set))
         ? new Deed("rules clear", set, version, edit.reads())

@@ -155,7 +155,10 @@ public final class GapWriter {
       remove(id, old);
       WithdrawnGaps.keep(old, writing);
     } else if (head.cursors.keySet().stream()
-        .noneMatch(it -> head.isUnread(old.sequence(), it) && byCursor.apply(it).wantsGap(old.gap(), rules))) {
+        .noneMatch(
+            it ->
+                head.isUnread(old.sequence(), it)
+                    && byCursor.apply(it).wantsGap(old.gap(), rules))) {
       remove(id, old);
     }
   }

@@ -98,7 +98,8 @@ final class GroupReader {
     if (search.rule() != null && !search.rule().equals(stored.rule())) {
       return List.of();
     }
-    return tally(search, id, stored.count()).map(it -> group(search, id, stored, it)).stream().toList();
+    return tally(search, id, stored.count()).map(it -> group(search, id, stored, it)).stream()
+        .toList();
   }
 
   /**
@@ -167,7 +168,8 @@ final class GroupReader {
 
   private Group group(ReportSearch search, String id, StoredGroup stored, Tally tally) {
     boolean isWhole =
- tally.count == stored.count() || (!search.isNarrow() && search.from() == null && search.to() == null);
+        tally.count == stored.count()
+            || (!search.isNarrow() && search.from() == null && search.to() == null);
     return new Group(
         id,
         stored.rule(),

@@ -1,9 +1,5 @@
 package io.causeline.monitor.study;
 
-import io.causeline.wire.Sighting;
-import io.causeline.rules.CatalogCheck;
-import io.causeline.rules.Explanation;
-import java.util.ArrayList;
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Situation;
@@ -23,10 +19,13 @@ import io.causeline.monitor.story.Stories;
 import io.causeline.report.Times;
 import io.causeline.report.study.Progress;
 import io.causeline.report.study.Study;
+import io.causeline.rules.CatalogCheck;
+import io.causeline.rules.Explanation;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -226,7 +225,8 @@ public final class Studies {
   private static List<String> doubts(Study.OfRules file, RuleSet rules, Recorded recorded) {
     List<String> doubts = new ArrayList<>(Explanation.warnings(rules));
     try {
-      CatalogCheck.check(file.name(), file.text(), recorded.catalog()).forEach(it -> doubts.add(it.toString()));
+      CatalogCheck.check(file.name(), file.text(), recorded.catalog())
+          .forEach(it -> doubts.add(it.toString()));
     } catch (RuleException bad) {
       throw Refusal.badInput(String.valueOf(bad.getMessage()));
     }

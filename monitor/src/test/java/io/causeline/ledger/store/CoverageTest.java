@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import java.time.Instant;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Keys;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -154,7 +154,10 @@ class CoverageTest {
         all.stream().collect(toMap(it -> it, it -> judged())));
     assertThat(store.archive().leftTriggers().in(incident, List.of(incident)))
         .hasValue(new LeftTriggers.Count(3L * Keys.PARTITIONS, false));
-    var ahead = new Incident(incident.id(), List.of(SILENCE.endingAt(Instant.ofEpochSecond(now + 45)), incident.parts().get(1)));
+    var ahead =
+        new Incident(
+            incident.id(),
+            List.of(SILENCE.endingAt(Instant.ofEpochSecond(now + 45)), incident.parts().get(1)));
     assertThat(store.archive().leftTriggers().in(ahead, List.of(ahead)))
         .as("while its end has yet to be counted")
         .hasValue(new LeftTriggers.Count(3L * Keys.PARTITIONS, false, false));

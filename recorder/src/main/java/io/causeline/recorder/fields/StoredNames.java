@@ -1,11 +1,11 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.wire.TypeNames;
 import io.causeline.recorder.base.Privileged;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.HarmlessMethods;
 import io.causeline.wire.MethodReads;
+import io.causeline.wire.TypeNames;
 import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;

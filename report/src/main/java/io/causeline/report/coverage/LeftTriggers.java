@@ -99,8 +99,8 @@ public record LeftTriggers(Instant through, Map<String, OfRule> rules) {
 
   private boolean isCounted(Gap part) {
     return part.rules().stream()
-            .map(rules::get)
-            .allMatch(rule -> rule != null && part.from().isAfter(rule.after));
+        .map(rules::get)
+        .allMatch(rule -> rule != null && part.from().isAfter(rule.after));
   }
 
   private NavigableMap<Long, Long> countsOf(String rule) {

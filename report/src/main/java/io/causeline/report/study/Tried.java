@@ -30,7 +30,13 @@ public record Tried(
     warnings = warnings == null ? List.of() : warnings;
   }
 
-  public Tried(Instant from, Instant to, @Nullable Instant recordsFrom, long messages, List<OfRule> rules, List<String> notes) {
+  public Tried(
+      Instant from,
+      Instant to,
+      @Nullable Instant recordsFrom,
+      long messages,
+      List<OfRule> rules,
+      List<String> notes) {
     this(from, to, recordsFrom, messages, rules, notes, List.of());
   }
 
