@@ -50,7 +50,7 @@ Guava's sequencer broke because a hook handed it a stand-in. So every hook that 
 | The task of a thread-per-task executor | The application's `ThreadFactory` | Gone: the set-up lies with the thread |
 | A dispatcher's task | The application's own executor, which can open the framework's `TaskInvocation` | Gone: the set-up lies in that object |
 | A persistent actor's signal handler | Private code of the framework | Gone: the call of the handler is hooked |
-| Callbacks of `CompletableFuture`, items of a `SubmissionPublisher`, what `remove` and `drainTo` are given, the HTTP client's body handler and inner future | Private code of the JDK | Kept |
+| Callbacks of `CompletableFuture`, items of a `SubmissionPublisher`, what `remove` and `drainTo` are given, the HTTP client's body handler and inner future, a channel's handler | Private code of the JDK | Kept |
 | A timer's task, a shutdown task, a stash's wrapper, the elements in a hub, an HTTP handler and a pool's promise | Private code of the framework | Kept |
 | An HTTP request, response or their future, in the framework and in Play | The server or client | Kept. They are of the library's own classes, and adding or removing the stamp's header is the purpose |
 | The list of child processes | The application | Kept: hiding the agent's process is the purpose |

@@ -27,9 +27,16 @@ final class HttpScenes(shared: Shared) {
     complete("ok")
   }
 
+  private lazy val cached = withNoPast(answered())
+  private def slow() = org.apache.pekko.pattern.after(scala.concurrent.duration.Duration(30, "ms"), system.scheduler)(Future(mark())(system.dispatcher))(system.dispatcher)
+
   private val route = path(Segment) {
     case "answered" => onSuccess(answered())(release)
     case "pending"  => onSuccess(ask())(release)
+    case "together" =>
+      val early = answered()
+      (onSuccess(slow()) & onSuccess(slow()) & onSuccess(early))((_, _, reply) => release(reply))
+    case "cached"   => (onSuccess(slow()) & onSuccess(cached))((_, reply) => release(reply))
     case "body"     => entity(as[String])(_ => onSuccess(ask())(release))
     case "upload"   => entity(as[String])(_ => release(mark()))
     case "strict"   => toStrictEntity(patience)(release(mark()))
@@ -55,6 +62,12 @@ final class HttpScenes(shared: Shared) {
 
   def playAll(): Unit = {
     play("http")(servesAndEnds(Await.result(builder.bind(Route.toFunction(route)), patience)))
+    play("httpFinishedFutures") {
+      val server = Await.result(builder.bind(Route.toFunction(route)), patience)
+      val ((reply, released), (state, later)) = (get(server, "together"), get(server, "cached"))
+      Claims.causes(reply, released)
+      Claims.precedes(state, later)
+    }
     play("httpFlow")(servesAndEnds(Await.result(builder.bindFlow(Route.toFlow(route)), patience)))
     val handler = Route.toFunction(route)
     def answer(request: JavaRequest): Future[JavaResponse] = handler(request.asInstanceOf[HttpRequest])

@@ -22,6 +22,7 @@ object ReleaseApp {
         case "cats-waits" => new CatsWaits(shared).playAll()
         case "zio-waits" => new ZioWaits(shared).playAll()
         case "blocking" => new BlockingWaits(shared).playAll()
+        case "channels" => new ChannelScenes(shared).playAll()
         case "reactor" => new ReactorScenes(shared).playAll()
         case "joins" => new JoinScenes(shared).playAll()
         case "coroutines" => new CoroutineScenes(shared).playAll()

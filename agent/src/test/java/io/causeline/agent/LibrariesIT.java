@@ -23,8 +23,8 @@ class LibrariesIT {
   }
 
   @TestFactory
-  Stream<DynamicTest> aLookThatFindsWorkDoneIsAWait() throws Exception {
-    return testsOf("ReleaseApp", "looks");
+  Stream<DynamicTest> aLookIsAWaitAndAChannelsHandlerIsACallback() throws Exception {
+    return testsOf("ReleaseApp", "looks", "channels");
   }
 
   @TestFactory

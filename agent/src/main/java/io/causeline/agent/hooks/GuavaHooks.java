@@ -1,11 +1,12 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Looks;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.GuavaFutures;
 import io.causeline.agent.trace.tasks.GuestTask;
@@ -59,7 +60,7 @@ public final class GuavaHooks {
   public static final class CompleteListenable {
     @OnMethodEnter
     public static void enter(@This Future<?> future, @MethodName String method) {
-      if (!Looks.isDone(future)) {
+      if (!Outcomes.isDone(future)) {
         GuavaFutures.complete((Noted) future, method.equals("cancel"));
       }
     }

@@ -1,7 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.core.Looks;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Threads;
 import io.causeline.agent.trace.core.Waits;

@@ -1,7 +1,8 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.MessageClasses;
-import io.causeline.agent.trace.core.Looks;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.core.Promises;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.Parts;
@@ -79,7 +80,7 @@ public final class WaitHooks {
   public static final class Invoke {
     @OnMethodEnter
     public static void enter(@This Future<?> task) {
-      if (!Looks.isDone(task)) {
+      if (!Outcomes.isDone(task)) {
         Waits.made(task);
       }
     }
@@ -201,7 +202,7 @@ public final class WaitHooks {
   public static final class JoinForked {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
-      if (Looks.isDone(task) && !task.isCancelled() && !(thrown instanceof TimeoutException)) {
+      if (Outcomes.isDone(task) && !task.isCancelled() && !(thrown instanceof TimeoutException)) {
         // A completer fails with its first part, and waits for no other.
         if (thrown instanceof ExecutionException && !(task instanceof CountedCompleter)) {
           Parts.failAll(task);

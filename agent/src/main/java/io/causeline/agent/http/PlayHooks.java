@@ -1,12 +1,13 @@
 package io.causeline.agent.http;
 
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.hooks.CallsBack;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Looks;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
@@ -188,7 +189,7 @@ public final class PlayHooks {
   public static final class LookAtExecution {
     @OnMethodExit
     public static void exit(@FieldValue("future") Future<?> inner, @Return boolean isDone) {
-      if (isDone && Looks.isDone(inner)) {
+      if (isDone && Outcomes.isDone(inner)) {
         Looks.foundDone(inner);
       } else if (isDone) {
         Looks.foundEnding();

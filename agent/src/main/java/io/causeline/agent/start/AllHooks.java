@@ -1,5 +1,6 @@
 package io.causeline.agent.start;
 
+import io.causeline.agent.hooks.ChannelHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
@@ -73,6 +74,7 @@ public final class AllHooks {
           QueueHooks.class,
           PeriodicHooks.class,
           PublisherHooks.class,
+          ChannelHooks.class,
           StreamHooks.class,
           TestKitHooks.class,
           SourceHooks.class,

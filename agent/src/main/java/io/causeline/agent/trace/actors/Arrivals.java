@@ -13,7 +13,7 @@ import io.causeline.agent.trace.core.Frame.Mode;
 import io.causeline.agent.trace.core.Frame.Relays;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
-import io.causeline.agent.trace.core.RunsStream;
+import io.causeline.agent.trace.core.Waits.RunsStream;
 import io.causeline.agent.trace.core.StoreRequests;
 import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.agent.trace.core.TracedActor.Role;

@@ -391,13 +391,18 @@ public final class Continuation {
     }
   }
 
+  /** See {@link SetUp#request}. */
+  long request() {
+    return setUp == null ? 0 : setUp.request;
+  }
+
   /** Whether a continuation is running that this turn has set up. */
   public boolean isSetUpIn(long turn) {
     return setUp != null && setUp.turn == turn;
   }
 
   private boolean isMadeByGiver(Object future) {
-    long giver = setUp().turn;
+    long giver = setUp().request != 0 ? setUp().request : setUp().turn;
     return giver != 0 && Outcomes.noted(future).causelineMaker() == giver;
   }
 
@@ -479,7 +484,7 @@ public final class Continuation {
     return !RECORDS_ALL
         && from.plain
         && from.turn != 0
-        && (from.isOfRequest
+        && (from.request != 0
             || (from.owner instanceof TracedActor actor
                 && actor.role == TracedActor.Role.APPLICATION));
   }

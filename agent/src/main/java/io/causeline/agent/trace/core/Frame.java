@@ -280,6 +280,12 @@ public final class Frame extends OwnCarrier {
     return turn;
   }
 
+  /** Who makes a future here: this turn, or the request of which it is a continuation. */
+  public long maker() {
+    long request = continuation.request();
+    return request != 0 ? request : turn();
+  }
+
   public @Nullable SetUp lastSetUp() {
     return lastSetUp;
   }

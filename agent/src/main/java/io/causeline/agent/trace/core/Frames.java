@@ -79,8 +79,8 @@ public final class Frames extends PersistenceLane {
   /** Null unless it is a thread pool's, and has run a task. */
   public @Nullable Employer employer;
 
-  /** Whether the agent itself is asking if a future is done; see {@link Looks}. */
-  boolean isLooking;
+  /** Whether the agent itself is asking if a future is done; see {@code Looks}. */
+  public boolean isLooking;
 
   /** False if none of its frames has had {@link Doubts} to settle since its task began. */
   public boolean hasDoubted;
@@ -92,6 +92,13 @@ public final class Frames extends PersistenceLane {
 
   /** The turn, record and tick of some sends that were taken lately. */
   private long @Nullable [] taken;
+
+/**
+ * What a thread keeps about the one thread pool that it works for, to spare each task two look-ups.
+ *
+ * @param tasks null unless the pool orders its tasks while it has one thread
+ */
+public record Employer(boolean isApplications, @Nullable OneThread tasks) {}
 
   private Frames() {}
 

@@ -308,11 +308,11 @@ public abstract class Lane extends OpenStep {
     return requireNonNull(traced);
   }
 
-  /** As {@link Frame#turn}, of whatever the thread is doing. */
+  /** As {@link Frame#maker}, of whatever the thread is doing. */
   @DontInline
-  public static long currentTurn() {
+  public static long currentMaker() {
     Lane lane = forHook();
-    return lane.state == STEP || lane.state == RELAY ? lane.turn() : Frames.current().top().turn();
+    return lane.state == STEP || lane.state == RELAY ? lane.turn() : Frames.current().top().maker();
   }
 
   private long turn() {

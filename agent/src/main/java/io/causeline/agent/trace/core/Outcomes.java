@@ -135,6 +135,18 @@ public final class Outcomes {
     return maker > 0;
   }
 
+  /** The agent's own look, which is no wait. */
+  public static boolean isDone(Future<?> future) {
+    Frames stack = Frames.withLane();
+    boolean wasLooking = stack.isLooking;
+    stack.isLooking = true;
+    try {
+      return future.isDone();
+    } finally {
+      stack.isLooking = wasLooking;
+    }
+  }
+
   /** Null if the result of the future, which is complete, has no past. */
   public static @Nullable Completion of(Object future) {
     return future instanceof CompletableFuture
@@ -146,7 +158,7 @@ public final class Outcomes {
   private static @Nullable Completion ofTask(Object task) {
     Object note = get(task);
     return note instanceof Completion
-            || (task instanceof Future<?> done && Looks.isDone(done) && !done.isCancelled())
+            || (task instanceof Future<?> done && isDone(done) && !done.isCancelled())
         ? meaningOf(task, note)
         : null;
   }

@@ -28,9 +28,10 @@ public final class SetUp extends OwnCarrier {
   public final boolean followsNoRead;
 
   /**
-   * Whether it is surely a request's: a thread's that has read a crossing, or its continuation's.
+   * The turn that began its request, or 0 unless it surely has one: it is a thread's that has read a
+   * crossing, or its continuation's.
    */
-  public final boolean isOfRequest;
+  public final long request;
 
   /**
    * Whether a callback of the application's needs a stamp of its own. A {@code through} passes a
@@ -97,11 +98,13 @@ public final class SetUp extends OwnCarrier {
             ? frame.continuation.setUp().followsNoRead
             : !hasPast() || (frame.isRecorded() && frame.context.followsNoRead());
     descent = frame.continuation.descentOf(this);
-    isOfRequest =
-        owner == null
-            && !followsNoRead
-            && (frame.mode == Mode.THREAD
-                || (frame.mode == Mode.STRAND && frame.continuation.setUp().isOfRequest));
+    if (owner != null || followsNoRead) {
+      request = 0;
+    } else if (frame.mode == Mode.THREAD) {
+      request = frame.maker();
+    } else {
+      request = frame.mode == Mode.STRAND ? frame.continuation.setUp().request : 0;
+    }
     standsAlone =
         frame.continuation.bare
             ? frame.continuation.setUp().standsAlone
@@ -124,7 +127,7 @@ public final class SetUp extends OwnCarrier {
     this.owner = owner;
     followsNoRead = true;
     standsAlone = false;
-    isOfRequest = false;
+    request = 0;
     descent = null;
     causelineCarry(record, tick, kind);
     extras =
@@ -144,7 +147,7 @@ public final class SetUp extends OwnCarrier {
     turn = later.turn;
     descent = later.descent;
     plain = true;
-    isOfRequest = earlier.isOfRequest;
+    request = earlier.request;
     standsAlone = false;
     thread = "";
     completion = later.also == null ? later : null;
@@ -160,7 +163,7 @@ public final class SetUp extends OwnCarrier {
     turn = pastless.turn;
     descent = null;
     plain = Stamps.isPlainSend(record, tick);
-    isOfRequest = false;
+    this.request = 0;
     standsAlone = false;
     thread = "";
   }

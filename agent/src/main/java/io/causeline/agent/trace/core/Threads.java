@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Ticks;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.OwnCode;
@@ -17,13 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A thread that the application starts is a task, and joining a thread is a wait. */
 public final class Threads {
-  /** A method reference, as in {@code threads.forEach(Thread::start)}, has only a hidden frame. */
-  private static final StackWalker CALLERS =
-      Privileged.get(
-          () ->
-              StackWalker.getInstance(
-                  Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES)));
-
   /** A thread begins its task only when it first needs a frame, but its time runs from here. */
   private record Started(SetUp setUp, int tick, @Nullable Object task) {}
 
@@ -69,23 +63,12 @@ public final class Threads {
 
   /** Notes that the code which is making an actor system is the application's own. */
   public static void noteSystemsMaker() {
-    firstCaller(type -> !Libraries.isListed(type.getName())).ifPresent(OwnCode::add);
-  }
-
-  /** The innermost class on the running thread's stack that passes this test. */
-  public static Optional<Class<?>> firstCaller(Predicate<Class<?>> wanted) {
-    return CALLERS.walk(
-        frames -> frames.<Class<?>>map(StackFrame::getDeclaringClass).filter(wanted).findFirst());
-  }
-
-  /** Works something out from the running thread's stack, which begins with the innermost call. */
-  public static <T> T walk(Function<Stream<StackFrame>, T> reader) {
-    return CALLERS.walk(reader);
+    Callers.first(type -> !Libraries.isListed(type.getName())).ifPresent(OwnCode::add);
   }
 
   /** Null for a known pool, whose thread is no task of whoever happened to need it first. */
   private static @Nullable Class<?> starter() {
-    return CALLERS
+    return Callers
         .walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
         .map(StackFrame::getDeclaringClass)
         .filter(TaskOrigins::isApplicationsCode)

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -394,7 +395,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     if (host != null) {
       host.router = this;
     } else if (role == Role.APPLICATION) {
-      router = new TracedActor(this, Threads.firstCaller(Controller::isOne).orElseThrow());
+      router = new TracedActor(this, Callers.first(Controller::isOne).orElseThrow());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.recorder.Activity;
@@ -14,12 +15,25 @@ import io.causeline.wire.Stamp;
  * Reads of a future's result by code that set no callback: {@code join}, {@code Await} and more.
  */
 public final class Waits {
+/** What the core must tell or ask the actor of a stream, whose {@code elements} this is. */
+public interface RunsStream {
+  /** Who takes this message: the actor, or a part of it that has an order of its own. */
+  TracedActor takerOf(Parcel envelope);
+
+  /**
+   * Notes that a stage has read a complete future.
+   *
+   * @param made whether it has made that future in this turn
+   */
+  void noteRead(Object future, boolean made);
+}
+
   private Waits() {}
 
   /** Notes that the running code has made a future, whose completion may then cause its sends. */
   @ForceInline
   public static void made(Object future) {
-    Outcomes.noted(future).causelineMadeBy(Lane.currentTurn());
+    Outcomes.noted(future).causelineMadeBy(Lane.currentMaker());
   }
 
   /** Notes that the running code has read the result of a complete future. */
@@ -65,13 +79,13 @@ public final class Waits {
   }
 
   /** If no hook has seen the future at all, its unknown completion may be a cause too. */
-  static boolean isMadeIn(Frame frame, Object future) {
+  public static boolean isMadeIn(Frame frame, Object future) {
     long maker = Outcomes.noted(future).causelineMaker();
-    return maker == frame.turn() || (maker == 0 && Outcomes.get(future) == null);
+    return maker == frame.maker() || (maker == 0 && Outcomes.get(future) == null);
   }
 
   /** Whether the frame is known to come after all these sends. */
-  static boolean hasTaken(Frame frame, Completion sends) {
+  public static boolean hasTaken(Frame frame, Completion sends) {
     for (Completion send = sends; send != null; send = send.also) {
       if (send.hasPast()
           && !follows(frame, send)
@@ -122,7 +136,7 @@ public final class Waits {
   }
 
   /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
-  static boolean follows(Frame frame, Completion send) {
+  public static boolean follows(Frame frame, Completion send) {
     return send.turn == frame.turn() || frame.continuation.follows(send);
   }
 

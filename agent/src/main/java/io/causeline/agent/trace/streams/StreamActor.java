@@ -9,7 +9,7 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.RunsStream;
+import io.causeline.agent.trace.core.Waits.RunsStream;
 import io.causeline.agent.trace.core.TracedActor;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ElementCauses;

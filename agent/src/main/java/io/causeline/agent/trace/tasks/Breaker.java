@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.code.Callers;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.ClassFacts;
@@ -95,7 +96,7 @@ public final class Breaker {
   }
 
   private static boolean isMadeByJournal() {
-    return Threads.firstCaller(type -> !isPartOfMaking(type))
+    return Callers.first(type -> !isPartOfMaking(type))
         .filter(type -> Framework.nameOf(type).equals("persistence.journal.AsyncWriteJournal"))
         .isPresent();
   }

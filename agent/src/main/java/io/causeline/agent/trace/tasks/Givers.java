@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.code.Libraries;
@@ -37,7 +38,7 @@ public final class Givers {
         isSeen.set(true);
       }
       if (!Frames.isThreadIdle()) {
-        Long turn = Lane.currentTurn();
+        Long turn = Lane.currentMaker();
         MAKERS.update(task, none -> turn);
       }
     } catch (Throwable failure) {
@@ -77,18 +78,18 @@ public final class Givers {
     Long maker = MAKERS.get(task);
     return maker == null
         ? !frame.hasPast()
-        : maker == frame.turn() || frame.continuation.isSetUpIn(maker);
+        : maker == frame.maker() || frame.continuation.isSetUpIn(maker);
   }
 
   private static boolean isGivenByOwnCode() {
-    return Threads.firstCaller(type -> Whose.of(type) != Whose.LISTED)
+    return Callers.first(type -> Whose.of(type) != Whose.LISTED)
         .filter(type -> Whose.of(type) == Whose.OWN)
         .isPresent();
   }
 
   /** Whether no code has called the library that is known to act for the running task's giver. */
   private static boolean isAllUnknownCode() {
-    return Threads.firstCaller(
+    return Callers.first(
             type -> Whose.of(type) == Whose.OWN || Libraries.runsApplicationsWork(type.getName()))
         .isEmpty();
   }

@@ -9,7 +9,7 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Looks;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.OwnFutures;
 import io.causeline.agent.trace.core.SetUp;
@@ -122,7 +122,7 @@ public final class GuavaFutures {
       noted.causelineSwap(null, new Delegation(noted, told, known));
     } else {
       noted.causelineSwap(
-          null, Looks.isDone(source) ? told : Completion.both(told, Completion.UNKNOWN));
+          null, Outcomes.isDone(source) ? told : Completion.both(told, Completion.UNKNOWN));
     }
   }
 
@@ -130,7 +130,7 @@ public final class GuavaFutures {
   public static void adapt(Noted listeners, Future<?> source) {
     if (source instanceof Noted known) {
       listeners.causelineSwap(null, new Delegation(listeners, null, known));
-    } else if (Looks.isDone(source)) {
+    } else if (Outcomes.isDone(source)) {
       listeners.causelineSwap(null, Completion.UNKNOWN);
     }
   }

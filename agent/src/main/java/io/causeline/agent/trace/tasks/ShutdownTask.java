@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.core.Continuation;
@@ -41,7 +42,7 @@ public final class ShutdownTask {
 
   /** An extension adds its own tasks inside whichever actor first needs it. */
   private static boolean isAddedByApplication() {
-    return Threads.firstCaller(
+    return Callers.first(
             type ->
                 !type.getName().startsWith("io.causeline.agent.")
                     && !Framework.nameOf(type).startsWith("actor.CoordinatedShutdown"))

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Reflect;
@@ -126,7 +127,7 @@ public final class TaskLoop {
    * Inside a task there are others, such as a server's filters.
    */
   private static boolean isInPoolsLoop(Calls calls, int place) {
-    return Threads.walk(
+    return Callers.walk(
         frames -> {
           Iterator<StackFrame> callers =
               frames

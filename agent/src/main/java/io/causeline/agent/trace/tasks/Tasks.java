@@ -10,11 +10,11 @@ import io.causeline.agent.trace.core.BareRuns;
 import io.causeline.agent.trace.core.Callback;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
-import io.causeline.agent.trace.core.Employer;
+import io.causeline.agent.trace.core.Frames.Employer;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.JvmHooks;
-import io.causeline.agent.trace.core.Looks;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.SetUp;
@@ -87,7 +87,7 @@ public final class Tasks {
   /** Notes that a task has left a pool's queue, and may come back from anyone. */
   public static void discard(Object pool, Object task) {
     if (task instanceof FutureTask<?> future && Outcomes.get(future) instanceof SetUp setUp) {
-      if (!Looks.isDone(future)) {
+      if (!Outcomes.isDone(future)) {
         Outcomes.noted(future).causelineSwap(setUp, SetUp.unknownUntilItRuns());
       }
     } else if (TaskOrigins.isApplications(task)) {
@@ -99,7 +99,7 @@ public final class Tasks {
   public static @Nullable SetUp takeBack(Object pool, Object task) {
     if (task instanceof FutureTask<?> future) {
       Object note = Outcomes.get(future);
-      if (note != null || Looks.isDone(future) || task instanceof ScheduledFuture) {
+      if (note != null || Outcomes.isDone(future) || task instanceof ScheduledFuture) {
         // It may be a root's that was cancelled, or that another has given too.
         RootTasks.take(pool, task);
         return note instanceof SetUp setUp ? setUp : null;
@@ -256,7 +256,7 @@ public final class Tasks {
     }
     Frame frame = Frames.current().top();
     // A task that was cancelled may still run to its end, which nobody then waits for.
-    if (!(task instanceof Future<?> future && Looks.isDone(future))) {
+    if (!(task instanceof Future<?> future && Outcomes.isDone(future))) {
       frame.continuation.beforeCompleting(task);
       add(Outcomes.noted(task), Completion.send(frame, result));
     }

@@ -259,7 +259,7 @@ class LaneTest {
 
     private void setUp(Object timerMessage) {
       usesLane();
-      long turn = Lane.currentTurn();
+      long turn = Lane.currentMaker();
       Lane.startingTimer(random.nextBoolean() ? timerMessage : null);
       usesLane();
       SetUp made = random.nextBoolean() ? SetUp.callback() : SetUp.unlessPastless(BuiltIn.TIMER);

@@ -1,5 +1,13 @@
-package io.causeline.agent.trace.core;
+package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.OwnFutures;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.code.Whose;
 import io.causeline.recorder.BuiltIn;
@@ -80,20 +88,8 @@ public final class Looks {
     }
   }
 
-  /** The agent's own look, which is spared the search for its caller. */
-  public static boolean isDone(Future<?> future) {
-    Frames stack = Frames.withLane();
-    boolean wasLooking = stack.isLooking;
-    stack.isLooking = true;
-    try {
-      return future.isDone();
-    } finally {
-      stack.isLooking = wasLooking;
-    }
-  }
-
   private static boolean isLibrarys() {
-    return Threads.walk(
+    return Callers.walk(
         frames ->
             frames
                 .dropWhile(frame -> !METHODS.contains(frame.getMethodName()))

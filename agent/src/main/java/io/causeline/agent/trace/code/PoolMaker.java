@@ -1,9 +1,6 @@
-package io.causeline.agent.trace.core;
+package io.causeline.agent.trace.code;
 
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.code.Libraries;
-import io.causeline.agent.trace.code.TaskOrigins;
-import io.causeline.agent.trace.code.Whose;
 import java.lang.StackWalker.StackFrame;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -16,9 +13,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.regex.Pattern;
 
 /** Who has made a pool or a timer, which decides what it means if that has only one thread. */
-final class PoolMaker {
+public final class PoolMaker {
   /** Which of a pool's tasks follow each other. */
-  enum Order {
+  public enum Order {
     /** The application has chosen an executor with one thread. */
     ALL,
     /** A library shares its threads out among workers, and orders the tasks of each of those. */
@@ -61,10 +58,10 @@ final class PoolMaker {
   }
 
   /** The code that is making a pool now. */
-  static PoolMaker running() {
+  public static PoolMaker running() {
     List<Class<?>> classes = new ArrayList<>();
     Class<?> maker =
-        Threads.walk(
+        Callers.walk(
             frames ->
                 frames
                     .filter(frame -> !isPartOfMaking(frame.getDeclaringClass()))
@@ -99,7 +96,7 @@ final class PoolMaker {
         .orElse(Order.UNKNOWN);
   }
 
-  Order order() {
+  public Order order() {
     for (int at = 0; order == Order.UNKNOWN && at < classes.size(); at++) {
       Class<?> type = classes.get(at).get();
       if (type != null && Whose.of(type) == Whose.OWN) {
