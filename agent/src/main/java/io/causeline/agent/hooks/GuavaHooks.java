@@ -1,12 +1,11 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.tasks.Looks;
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.GuavaFutures;
 import io.causeline.agent.trace.tasks.GuestTask;

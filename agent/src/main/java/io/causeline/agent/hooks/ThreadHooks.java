@@ -1,10 +1,10 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Threads;
 import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

@@ -1,10 +1,10 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.MessageClasses;
-import io.causeline.agent.trace.tasks.Looks;
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Promises;
 import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.tasks.Parts;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.AllArguments;

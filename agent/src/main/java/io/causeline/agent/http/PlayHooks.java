@@ -1,19 +1,19 @@
 package io.causeline.agent.http;
 
-import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.hooks.CallsBack;
 import io.causeline.agent.hooks.Leaves;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Looks;
+import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
 import io.causeline.agent.trace.services.Calls.Running;
 import io.causeline.agent.trace.services.Library;
 import io.causeline.agent.trace.services.StampHeaders;
+import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

@@ -1,6 +1,5 @@
 package io.causeline.agent.start;
 
-import io.causeline.agent.hooks.ChannelHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
@@ -9,6 +8,7 @@ import io.causeline.agent.grpc.GrpcCancelHooks;
 import io.causeline.agent.grpc.GrpcHooks;
 import io.causeline.agent.hooks.AbsenceHooks;
 import io.causeline.agent.hooks.ArteryHooks;
+import io.causeline.agent.hooks.ChannelHooks;
 import io.causeline.agent.hooks.ClusterHooks;
 import io.causeline.agent.hooks.DeliveryHooks;
 import io.causeline.agent.hooks.GuavaHooks;

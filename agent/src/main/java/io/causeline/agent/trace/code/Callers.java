@@ -1,13 +1,14 @@
 package io.causeline.agent.trace.code;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.Set;
-import java.util.Optional;
-import java.lang.StackWalker.StackFrame;
-import java.lang.StackWalker.Option;
 import io.causeline.recorder.base.Privileged;
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /** The classes on the running thread's stack. */
 public final class Callers {
   /** A method reference, as in {@code threads.forEach(Thread::start)}, has only a hidden frame. */
@@ -27,6 +28,7 @@ public final class Callers {
 
   /** Works something out from the frames, which begin with the innermost call. */
   public static <T> T walk(Function<Stream<StackFrame>, T> reader) {
-    return WALKER.walk(frames -> reader.apply(frames.dropWhile(it -> it.getDeclaringClass() == Callers.class)));
+    return WALKER.walk(
+        frames -> reader.apply(frames.dropWhile(it -> it.getDeclaringClass() == Callers.class)));
   }
 }

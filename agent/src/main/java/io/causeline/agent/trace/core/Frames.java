@@ -93,12 +93,13 @@ public final class Frames extends PersistenceLane {
   /** The turn, record and tick of some sends that were taken lately. */
   private long @Nullable [] taken;
 
-/**
- * What a thread keeps about the one thread pool that it works for, to spare each task two look-ups.
- *
- * @param tasks null unless the pool orders its tasks while it has one thread
- */
-public record Employer(boolean isApplications, @Nullable OneThread tasks) {}
+  /**
+   * What a thread keeps about the one thread pool that it works for, to spare each task two
+   * look-ups.
+   *
+   * @param tasks null unless the pool orders its tasks while it has one thread
+   */
+  public record Employer(boolean isApplications, @Nullable OneThread tasks) {}
 
   private Frames() {}
 

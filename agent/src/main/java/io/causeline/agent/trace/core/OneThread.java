@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.code.PoolMaker;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.code.PoolMaker;
 import io.causeline.agent.trace.code.Workers;
 import io.causeline.recorder.BuiltIn;
 import java.util.Objects;

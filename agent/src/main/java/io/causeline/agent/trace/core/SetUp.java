@@ -28,8 +28,8 @@ public final class SetUp extends OwnCarrier {
   public final boolean followsNoRead;
 
   /**
-   * The turn that began its request, or 0 unless it surely has one: it is a thread's that has read a
-   * crossing, or its continuation's.
+   * The turn that began its request, or 0 unless it surely has one: it is a thread's that has read
+   * a crossing, or its continuation's.
    */
   public final long request;
 

@@ -1,19 +1,12 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Ticks;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.OwnCode;
 import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.recorder.BuiltIn;
-import io.causeline.recorder.base.Privileged;
-import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that the application starts is a task, and joining a thread is a wait. */
@@ -68,8 +61,7 @@ public final class Threads {
 
   /** Null for a known pool, whose thread is no task of whoever happened to need it first. */
   private static @Nullable Class<?> starter() {
-    return Callers
-        .walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
+    return Callers.walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
         .map(StackFrame::getDeclaringClass)
         .filter(TaskOrigins::isApplicationsCode)
         .filter(type -> !Libraries.hasFibers(type.getName()))

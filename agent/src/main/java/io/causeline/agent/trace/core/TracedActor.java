@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
@@ -12,6 +11,7 @@ import io.causeline.agent.trace.Routers;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.Systems;
 import io.causeline.agent.trace.code.Authors;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.FirstBehavior;
 import io.causeline.agent.trace.code.Forecast;
 import io.causeline.agent.trace.code.OwnCode;

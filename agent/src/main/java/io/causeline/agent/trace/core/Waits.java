@@ -1,7 +1,7 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.recorder.Activity;
 import io.causeline.recorder.BuiltIn;
@@ -15,18 +15,18 @@ import io.causeline.wire.Stamp;
  * Reads of a future's result by code that set no callback: {@code join}, {@code Await} and more.
  */
 public final class Waits {
-/** What the core must tell or ask the actor of a stream, whose {@code elements} this is. */
-public interface RunsStream {
-  /** Who takes this message: the actor, or a part of it that has an order of its own. */
-  TracedActor takerOf(Parcel envelope);
+  /** What the core must tell or ask the actor of a stream, whose {@code elements} this is. */
+  public interface RunsStream {
+    /** Who takes this message: the actor, or a part of it that has an order of its own. */
+    TracedActor takerOf(Parcel envelope);
 
-  /**
-   * Notes that a stage has read a complete future.
-   *
-   * @param made whether it has made that future in this turn
-   */
-  void noteRead(Object future, boolean made);
-}
+    /**
+     * Notes that a stage has read a complete future.
+     *
+     * @param made whether it has made that future in this turn
+     */
+    void noteRead(Object future, boolean made);
+  }
 
   private Waits() {}
 

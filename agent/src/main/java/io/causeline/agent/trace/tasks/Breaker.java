@@ -1,18 +1,17 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.code.Callers;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.JournalRoute;
 import io.causeline.agent.trace.core.Lane;
 import io.causeline.agent.trace.core.ObservableChange;
-import io.causeline.agent.trace.core.Threads;
 import io.causeline.agent.trace.core.TracedActor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;

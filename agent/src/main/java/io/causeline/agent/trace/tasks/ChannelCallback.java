@@ -1,12 +1,13 @@
 package io.causeline.agent.trace.tasks;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.channels.CompletionHandler;
-import io.causeline.agent.trace.core.SetUp;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.SetUp;
+import java.nio.channels.CompletionHandler;
+import org.jspecify.annotations.Nullable;
+
 /** The application's handler for an operation on one of the JDK's channels. It is a callback. */
 public final class ChannelCallback<V, A> implements CompletionHandler<V, A> {
   private final SetUp setUp;
@@ -18,7 +19,8 @@ public final class ChannelCallback<V, A> implements CompletionHandler<V, A> {
   }
 
   /** Null if it is a library's, whose operations may be anybody's. */
-  public static <V, A> @Nullable CompletionHandler<V, A> of(@Nullable CompletionHandler<V, A> handler) {
+  public static <V, A> @Nullable CompletionHandler<V, A> of(
+      @Nullable CompletionHandler<V, A> handler) {
     return handler != null && Whose.of(handler.getClass()) == Whose.OWN
         ? new ChannelCallback<>(SetUp.callback(), handler)
         : null;

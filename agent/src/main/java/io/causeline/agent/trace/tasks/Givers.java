@@ -1,15 +1,14 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Lane;
-import io.causeline.agent.trace.core.Threads;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,6 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.tasks.Looks;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.OwnFutures;
 import io.causeline.agent.trace.core.SetUp;

@@ -1,21 +1,20 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.core.Waits;
-import io.causeline.agent.trace.core.SetUp;
-import io.causeline.agent.trace.core.OwnFutures;
-import io.causeline.agent.trace.core.Outcomes;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.OwnFutures;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Future;
 
 /**
  * A look that finds a future done, or a thread ended, orders as a wait does. It reads no result, so

@@ -1,14 +1,13 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.ObservableChange;
 import io.causeline.agent.trace.core.SetUp;
-import io.causeline.agent.trace.core.Threads;
 import io.causeline.recorder.BuiltIn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,15 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Pools;
-import io.causeline.agent.trace.core.Threads;
 import io.causeline.recorder.fields.StoredField;
 import java.lang.StackWalker.StackFrame;
 import java.lang.reflect.Field;
