@@ -30,8 +30,7 @@ Agents get the declarations in the plan's list of hashed paths. An agent of 0.8.
 
 ## What is refused without need
 
-- Paths share the listing of a collection, so one may never meet the classes before it. There the parts count as holders: under `hash field payment.id`, `payment.lines[].id` is unreadable.
-- Under the option `methods`, a method is refused if its code, or what that calls, reads a field of a hashed name, or may print an object that could hold one.
+Under the option `methods`, a method is refused if its code, or what that calls, reads fields of all the names on a hashed path, or may print an object that could hold anything.
 
 A copy that the application keeps in another field is another value, and reflection or a virtual call into a subclass can hide a read from this search. Only the application's owner can allow such a method.
 
@@ -39,3 +38,5 @@ A copy that the application keeps in another field is another value, and reflect
 
 The first test tried every method of every collection five deep, and was ended after ten minutes. It now keeps a twelfth of the ways that have two calls or more; `-DshareOfLongWays=1` keeps all.
 It found one leak in the first fix: `toString()` of a class whose hashed name is a method.
+
+The first fix also refused too much in three places, to save work: it went by a hashed path's last name for value classes and methods, and guessed the steps before a collection. A tester found the first at once: [hashed-id-blinds-other-ids](../bugs/security/hashed-id-blinds-other-ids.md).

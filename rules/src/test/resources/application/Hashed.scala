@@ -41,6 +41,7 @@ object HashedSamples {
     "cards[].value of a map" -> Wallet("o1", Map("main" -> Mark)),
     "pair._2 of a tuple" -> CardPair("o1", ("first", Mark)),
     "number of a value class" -> BoxedCard("o1", Some(CardNumber(Mark))),
+    "means.number of a value class" -> BoxedCard("o1", Some(CardNumber(Mark))),
     "card.value of an option" -> MaybeCard("o1", Some(Mark)),
     "card.get() of an option" -> MaybeCard("o1", Some(Mark)),
     "card that is a method" -> NamedCard("o1", Mark),

@@ -39,6 +39,8 @@ class HashedValuesTest {
 
   public record Basket(Optional<Pay> payment, List<Pay> earlier, Map<String, String> cards) {}
 
+  public record Order(Optional<Basket> basket) {}
+
   public record Person(String name, Town town) {}
 
   public record Town(String name) {}
@@ -80,6 +82,7 @@ class HashedValuesTest {
         Arguments.of("card", new Bean()),
         Arguments.of("pan", new Derived()),
         Arguments.of("card", capturing(MARK)),
+        Arguments.of("basket.earlier[].card", new Order(Optional.of(new Basket(Optional.empty(), List.of(PAY), Map.of())))),
         Arguments.of("payment", BASKET),
         Arguments.of("payment.card", BASKET),
         Arguments.of(
@@ -132,6 +135,23 @@ class HashedValuesTest {
                 "bool_value",
                 "kind_case"))
         .containsExactly(true, "BOOL_VALUE");
+  }
+
+  @Test
+  void anotherFieldOfAHashedOnesLastNameIsStillRead() {
+    record Line(String id, String first) {}
+    record Bill(String id, List<Line> lines) {}
+    record Sale(String id, String name, Bill bill) {
+      String key() {
+        return "K" + id;
+      }
+    }
+    var sale = new Sale("s1", "soap", new Bill(MARK, List.of(new Line("l1", MARK))));
+
+    assertThat(read(sale, "bill.id", "id", "key()", "bill.lines[].id"))
+        .containsExactly("s1", "Ks1", new Elements(List.of("l1")));
+    assertThat(read(sale, "name.first", "name", "name.length()")).containsExactly("soap", 4L);
+    assertThat(read(sale, "lines[].first", "bill.lines[].id")).containsExactly(new Elements(List.of("l1")));
   }
 
   @Test

@@ -52,6 +52,15 @@ class ScalaApplicationTest {
     assertThat(leaks).isEmpty();
   }
 
+  @Test
+  void aValueClassIsReadWhereNoHashedPathLeadsToIt() {
+    for (ScalaApplication application : both) {
+      Object boxed = Objects.requireNonNull(application.withCards.get("number of a value class"));
+      assertThat(MarkedValue.read(boxed, List.of("customer.number"), List.of("means")))
+          .containsEntry("means", MarkedValue.MARK);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -29,7 +29,7 @@ final class ElementPath {
   private final FieldPath ofSide;
 
   ElementPath(String rest, AllowedMethods methods, HashedFields secrets) {
-    ofElement = FieldPath.fromElement(rest, methods, secrets);
+    ofElement = FieldPath.fromElement(rest, methods, secrets.atElement());
     Matcher entry = OF_ENTRY.matcher(rest);
     side = entry.matches() ? Side.valueOf(entry.group(1).toUpperCase(Locale.ROOT)) : null;
     ofSide =

@@ -25,9 +25,10 @@ public final class FieldPath {
   /** Null while the path is not known to be one or two stored fields. */
   @Stable private @Nullable Stored stored;
 
-  private final Contents contents;
+  /** The rest of the path after {@link #head}. Null unless a collection's elements are read. */
+  private final @Nullable String ofElements;
 
-  /** Null unless the parts lead to a collection whose elements are read. */
+  /** What reads the elements unless the path {@link #isGuarded}, and then each last step has one. */
   private final @Nullable ElementPath elements;
 
   private final AllowedMethods methods;
@@ -38,9 +39,13 @@ public final class FieldPath {
   /**
    * One part, as found in one class after the classes before it.
    *
+   * @param contents takes the member's value out of its wrappers
    * @param next the next part, in each class that the value turns out to have
    */
-  private record Step(PathPart member, HashedFields secrets, ClassTable<Step> next) {}
+  private record Step(PathPart member, HashedFields secrets, Contents contents, ClassTable<Step> next, @Nullable ElementPath elements) {}
+
+  /** A collection's elements, or null if they cannot be read, and what reads them. */
+  private record Listed(ElementPath path, @Nullable Listing listing) {}
 
   /**
    * A path that needs no look-up.
@@ -101,19 +106,14 @@ public final class FieldPath {
       @Nullable Class<?> owner,
       Function<String, PathPart> findFirst) {
     this.methods = methods;
-    contents = new Contents(secrets);
     int each = path.indexOf(Elements.EACH);
     int end = each < 0 ? path.length() : each + Elements.EACH.length();
     head = path.substring(0, end);
     parts = head.split("\\.");
     isGuarded = parts.length > 1 && !secrets.areNone();
+    ofElements = each < 0 ? null : path.substring(end);
     first = step(findFirst.apply(parts[0]), owner, 0, secrets);
-    // Paths share the listing of a collection, so this one may never meet the classes on the way.
-    HashedFields within = first.secrets;
-    for (int part = 1; part < parts.length && each >= 0; part++) {
-      within = within.afterUnknown(parts[part]);
-    }
-    elements = each < 0 ? null : new ElementPath(path.substring(end), methods, within);
+    elements = ofElements == null ? null : new ElementPath(ofElements, methods, first.secrets);
     StoredField only = parts.length == 1 && each < 0 ? first.member.asStored() : null;
     stored = only == null ? null : new Stored(null, 0, only, only.isWhole());
   }
@@ -140,10 +140,11 @@ public final class FieldPath {
     int start = into.at;
     try {
       if (elements != null) {
-        elements.putAll(listIn(message, elements, Objects.requireNonNull(listed)), into, listed);
+        Listed found = listIn(message, elements, Objects.requireNonNull(listed));
+        found.path.putAll(found.listing, into, listed);
         return;
       }
-      Object value = walk(message, into);
+      Object value = walk(message, into, null);
       if (value != into) {
         into.put(value);
       }
@@ -158,8 +159,8 @@ public final class FieldPath {
       throws Throwable {
     Object ofNull = parts.length == 1 ? null : Values.UNREADABLE;
     if (elements != null) {
-      Listing within = element == null ? elements.list(ofNull) : listIn(element, elements, listed);
-      return elements.putEach(within, into, room, listed);
+      Listed within = element == null ? new Listed(elements, elements.list(ofNull)) : listIn(element, elements, listed);
+      return within.path.putEach(within.listing, into, room, listed);
     } else if (element == null) {
       into.put(ofNull);
     } else {
@@ -168,29 +169,42 @@ public final class FieldPath {
     return room;
   }
 
-  private @Nullable Listing listIn(Object owner, ElementPath each, Listings listed)
-      throws Throwable {
+  private Listed listIn(Object owner, ElementPath each, Listings listed) throws Throwable {
     var byOwner = listed.at(head);
-    if (!byOwner.containsKey(owner)) {
-      byOwner.put(owner, each.list(valueIn(owner)));
-    } else if (isGuarded && valueIn(owner) == Values.UNREADABLE) {
-      // A hashed path has listed what this one may not read.
-      return null;
+    if (!isGuarded) {
+      if (!byOwner.containsKey(owner)) {
+        byOwner.put(owner, each.list(valueIn(owner)));
+      }
+      return new Listed(each, byOwner.get(owner));
     }
-    return byOwner.get(owner);
+    // Another path may have listed it. What is hashed from there on depends on the way there.
+    Step[] last = {first};
+    Object collection = valueIn(owner, last);
+    if (collection == Values.UNREADABLE) {
+      return new Listed(each, null);
+    } else if (!byOwner.containsKey(owner)) {
+      byOwner.put(owner, each.list(collection));
+    }
+    ElementPath own = last[0].elements;
+    // With none, the way has ended at an empty option.
+    return own == null ? new Listed(each, each.list(null)) : new Listed(own, byOwner.get(owner));
   }
 
   /** The value, boxed if need be. */
   @Nullable Object valueIn(Object message) {
+    return valueIn(message, null);
+  }
+
+  private @Nullable Object valueIn(Object message, Step @Nullable [] last) {
     try {
-      return walk(message, null);
+      return walk(message, null, last);
     } catch (Throwable thrownByTheApplication) {
       return Values.UNREADABLE;
     }
   }
 
   /** Returns the value, or else the payload into which it has put a primitive. */
-  private @Nullable Object walk(Object message, @Nullable Payload into) throws Throwable {
+  private @Nullable Object walk(Object message, @Nullable Payload into, Step @Nullable [] last) throws Throwable {
     Object owner = message;
     Step step = first;
     for (int part = 1; part < parts.length; part++) {
@@ -217,10 +231,13 @@ public final class FieldPath {
         }
       }
     }
+    if (last != null) {
+      last[0] = step;
+    }
     PathPart member = step.member;
     return into != null && member.putPrimitive(owner, into)
         ? into
-        : contents.plain(member.object(owner));
+        : step.contents.plain(member.object(owner));
   }
 
   /** The outer field keeps its declared class loaded, so no other can get that one's word. */
@@ -239,7 +256,7 @@ public final class FieldPath {
       if (next(before, part, holder.getClass()).member != PathPart.ABSENT) {
         break;
       }
-      PathPart content = contents.contentOf(holder.getClass());
+      PathPart content = before.contents.contentOf(holder.getClass());
       if (content == PathPart.ABSENT) {
         break;
       }
@@ -267,12 +284,14 @@ public final class FieldPath {
 
   private Step step(PathPart member, @Nullable Class<?> owner, int part, HashedFields before) {
     if (member == PathPart.ABSENT || member == PathPart.UNREADABLE) {
-      return new Step(member, before, new ClassTable<>());
+      return new Step(member, before, new Contents(), new ClassTable<>(), null);
     }
     HashedFields after = owner == null ? before : before.after(owner, parts[part]);
-    boolean isEnd = part == parts.length - 1 && !head.endsWith(Elements.EACH);
+    boolean isLast = part == parts.length - 1;
+    boolean isEnd = isLast && ofElements == null;
     boolean isSecret = isEnd ? after.areReachedByEnd() : after.areReached();
-    return new Step(isSecret ? PathPart.UNREADABLE : member, after, new ClassTable<>());
+    ElementPath each = isLast && isGuarded && ofElements != null ? new ElementPath(ofElements, methods, after) : null;
+    return new Step(isSecret ? PathPart.UNREADABLE : member, after, new Contents(after), new ClassTable<>(), each);
   }
 
   private PathPart find(Class<?> type, String part) {
@@ -284,7 +303,7 @@ public final class FieldPath {
         part.equals(FieldNames.CONTENT)
             && Modules.isJdk(type)
             && !Enum.class.isAssignableFrom(type)
-            && contents.contentOf(type) == PathPart.ABSENT;
+            && first.contents.contentOf(type) == PathPart.ABSENT;
     return erased ? PathPart.SELF : PathParts.find(type, part, methods);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import java.util.stream.Stream;
 import io.causeline.wire.FieldNames;
 import java.util.Collections;
 import java.util.HashSet;
@@ -14,12 +15,15 @@ import java.util.stream.Collectors;
  * items.head().card} for {@code items[].card}. It is asked once for each class that a path meets.
  */
 public final class HashedFields {
-  public static final HashedFields NONE = new HashedFields(Set.of(), false, Set.of());
+  public static final HashedFields NONE = new HashedFields(Set.of(), false, Set.of(), false);
 
   /** These lead into an option, a collection or a tuple, where other ways lead too. */
   private static final Pattern OF_HOLDERS =
       Pattern.compile(
           "values?|keys?|keyset|get|orelsethrow|(head|last)(option)?|first|tooption|tostring|[0-9]+");
+
+  /** These give what the agent reads anyway, since it takes wrappers off. */
+  private static final Pattern OF_WRAPPERS = Pattern.compile("value|get|orelsethrow|tooption|tostring");
 
   private static final Pattern SLOT = Pattern.compile("[0-9]+");
   private static final Pattern COUNTING =
@@ -34,7 +38,11 @@ public final class HashedFields {
   /** What is left of each hashed path that the steps so far have begun. */
   private final Set<List<String>> ahead;
 
-  private HashedFields(Set<List<String>> all, boolean hidesIds, Set<List<String>> ahead) {
+  /** Whether the latest step went into a collection or the like. Else `first` may be a field. */
+  private final boolean isInHolder;
+
+  private HashedFields(Set<List<String>> all, boolean hidesIds, Set<List<String>> ahead, boolean isInHolder) {
+    this.isInHolder = isInHolder;
     this.hidesIds = hidesIds;
     this.all = all;
     this.ahead = ahead;
@@ -48,7 +56,7 @@ public final class HashedFields {
         path ->
             all.stream()
                 .anyMatch(it -> !it.equals(path) && Collections.indexOfSubList(path, it) >= 0));
-    return new HashedFields(shortest, hidesIds, Set.of());
+    return new HashedFields(shortest, hidesIds, Set.of(), false);
   }
 
   boolean areNone() {
@@ -74,32 +82,26 @@ public final class HashedFields {
     }
     Set<String> sought = all.stream().flatMap(List::stream).collect(Collectors.toSet());
     StoredNames step = new StoredNames(owner, part, sought);
-    if ((hidesIds && step.mayGiveAnId()) || (step.isWorkedOut() && step.mayGive(lastNames()))) {
-      return new HashedFields(all, hidesIds, Set.of(List.of()));
+    if ((hidesIds && step.mayGiveAnId()) || (step.isWorkedOut() && step.mayGiveAny(fieldsOnTheWay()))) {
+      return with(Set.of(List.of()), false);
     }
     Set<List<String>> next = passing(step.names());
-    boolean counts = COUNTING.matcher(part).matches() && !StoredNames.isValue(owner);
-    if (step.isWorkedOut() || (step.staysWithinValue() && !counts)) {
-      boolean isSlot = step.names().stream().anyMatch(it -> SLOT.matcher(it).matches());
-      // A tuple's slots are apart, but a map's entry may be given as a tuple.
-      ahead.stream()
-          .filter(it -> it.isEmpty() || !(isSlot && SLOT.matcher(it.get(0)).matches()))
-          .forEach(next::add);
+    boolean isOfValue = StoredNames.isValue(owner);
+    boolean counts = COUNTING.matcher(part).matches() && !isOfValue;
+    if (!step.isWorkedOut() && (!step.staysWithinValue() || counts)) {
+      return with(next, false);
     }
-    return new HashedFields(all, hidesIds, next);
+    boolean isSlot = step.names().stream().anyMatch(it -> SLOT.matcher(it).matches());
+    // A tuple's slots are apart, but a map's entry may be given as a tuple.
+    ahead.stream()
+        .filter(it -> it.isEmpty() || !(isSlot && SLOT.matcher(it.get(0)).matches()))
+        .forEach(next::add);
+    return with(next, isInHolder || !isOfValue);
   }
 
-  /** After a part whose class is not known: it may be a holder's, or a getter of anything. */
-  HashedFields afterUnknown(String part) {
-    Set<String> names = new HashSet<>(FieldNames.inPath(part));
-    if (part.contains("()")) {
-      all.forEach(names::addAll);
-    }
-    Set<List<String>> next = passing(names);
-    // Whether the step itself reaches a field is found out as it is taken.
-    next.remove(List.of());
-    next.addAll(ahead);
-    return new HashedFields(all, hidesIds, next);
+  /** At an element of the collection that the steps so far have led to. */
+  HashedFields atElement() {
+    return with(ahead, true);
   }
 
   /** After the {@code key} or the {@code value} of a map's entry. */
@@ -108,14 +110,18 @@ public final class HashedFields {
     ahead.stream()
         .filter(it -> it.isEmpty() || !it.get(0).matches("keys?|keyset|values?"))
         .forEach(next::add);
-    return new HashedFields(all, hidesIds, next);
+    return with(next, true);
   }
 
-  /** Whether a wrapper's only field has the name of a hashed one. */
+  /** Whether taking the content out of this wrapper, with no part for it, is a hashed path's step. */
   boolean mayBeIn(Class<?> wrapper) {
     return !all.isEmpty()
         && !StoredNames.isLibrarys(wrapper)
-        && StoredNames.declares(wrapper, lastNames());
+        && !passing(StoredNames.ofFields(wrapper)).isEmpty();
+  }
+
+  private HashedFields with(Set<List<String>> next, boolean inHolder) {
+    return new HashedFields(all, hidesIds, next, inHolder);
   }
 
   private Set<List<String>> passing(Set<String> names) {
@@ -130,24 +136,23 @@ public final class HashedFields {
   /** What is ahead, both with and without the steps into holders that it begins with. */
   private Set<List<String>> shortened() {
     Set<List<String>> open = new HashSet<>(ahead);
+    Pattern skipped = isInHolder ? OF_HOLDERS : OF_WRAPPERS;
     for (List<String> rest : ahead) {
-      for (int at = 0; at < rest.size() && OF_HOLDERS.matcher(rest.get(at)).matches(); at++) {
+      for (int at = 0; at < rest.size() && skipped.matcher(rest.get(at)).matches(); at++) {
         open.add(rest.subList(at + 1, rest.size()));
       }
     }
     return open;
   }
 
-  /** The name of the field in which each hashed value lies. */
-  private Set<String> lastNames() {
-    Set<String> names = new HashSet<>();
-    for (List<String> path : all) {
-      int last = path.size() - 1;
-      while (last > 0 && OF_HOLDERS.matcher(path.get(last)).matches()) {
-        last--;
-      }
-      names.add(path.get(last));
-    }
-    return names;
+  /** For each way from here to a hashed value, the names of the application's fields on it. */
+  private List<List<String>> fieldsOnTheWay() {
+    return Stream.concat(all.stream(), ahead.stream())
+        .map(
+            way -> {
+              List<String> own = way.stream().filter(it -> !OF_HOLDERS.matcher(it).matches()).toList();
+              return own.isEmpty() ? way : own;
+            })
+        .toList();
   }
 }

@@ -72,10 +72,11 @@ final class StoredNames {
     return staysWithinValue;
   }
 
-  /** Whether something of a field with one of these names may get into the result. */
-  boolean mayGive(Set<String> fields) {
-    return !Collections.disjoint(names, fields)
-        || (mayReadAll && Privileged.get(() -> mayHold(owner, fields, new HashSet<>())));
+  /** Whether it may read all the fields of one of these ways, and so the value at its end. */
+  boolean mayGiveAny(List<List<String>> ways) {
+    Set<String> read = new HashSet<>(names);
+    boolean isUnknown = mayReadAll && !Privileged.get(() -> addNamesWithin(owner, read, new HashSet<>()));
+    return isUnknown || ways.stream().anyMatch(read::containsAll);
   }
 
   /** Whether it reads the framework's own note of an actor's name, path or id. */
@@ -95,9 +96,10 @@ final class StoredNames {
         || (LIBRARY.matcher(type.getName()).matches() && !ProtobufFields.isOfJava(type));
   }
 
-  static boolean declares(Class<?> type, Set<String> wanted) {
-    return fieldsOf(type).stream()
-        .anyMatch(it -> !Collections.disjoint(wordsOf(it.getName()), wanted));
+  static Set<String> ofFields(Class<?> type) {
+    Set<String> all = new HashSet<>();
+    fieldsOf(type).forEach(it -> all.addAll(wordsOf(it.getName())));
+    return all;
   }
 
   private static boolean isCollection(Class<?> type) {
@@ -184,18 +186,19 @@ final class StoredNames {
     return words;
   }
 
-  /** By the declared types. A class that may have subclasses could hold anything. */
-  private static boolean mayHold(Class<?> type, Set<String> wanted, Set<Class<?>> seen) {
+  /** By the declared types. Returns false if one of them could hold anything. */
+  private static boolean addNamesWithin(Class<?> type, Set<String> into, Set<Class<?>> seen) {
     if (isValue(type) || type.isEnum() || !seen.add(type)) {
-      return false;
-    }
-    return isLibrarys(type)
+      return true;
+    } else if (isLibrarys(type)
         || type.isArray()
         || Modifier.isAbstract(type.getModifiers())
-        || ProtobufFields.isOfJava(type)
-        || declares(type, wanted)
-        || gettersOf(type).anyMatch(it -> wanted.contains(nameOf(it)))
-        || fieldsOf(type).stream().anyMatch(it -> mayHold(it.getType(), wanted, seen));
+        || ProtobufFields.isOfJava(type)) {
+      return false;
+    }
+    into.addAll(ofFields(type));
+    gettersOf(type).map(StoredNames::nameOf).forEach(into::add);
+    return fieldsOf(type).stream().allMatch(it -> addNamesWithin(it.getType(), into, seen));
   }
 
   private static List<Field> fieldsOf(Class<?> type) {
