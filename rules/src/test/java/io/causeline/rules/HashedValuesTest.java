@@ -82,7 +82,9 @@ class HashedValuesTest {
         Arguments.of("card", new Bean()),
         Arguments.of("pan", new Derived()),
         Arguments.of("card", capturing(MARK)),
-        Arguments.of("basket.earlier[].card", new Order(Optional.of(new Basket(Optional.empty(), List.of(PAY), Map.of())))),
+        Arguments.of(
+            "basket.earlier[].card",
+            new Order(Optional.of(new Basket(Optional.empty(), List.of(PAY), Map.of())))),
         Arguments.of("payment", BASKET),
         Arguments.of("payment.card", BASKET),
         Arguments.of(
@@ -151,7 +153,8 @@ class HashedValuesTest {
     assertThat(read(sale, "bill.id", "id", "key()", "bill.lines[].id"))
         .containsExactly("s1", "Ks1", new Elements(List.of("l1")));
     assertThat(read(sale, "name.first", "name", "name.length()")).containsExactly("soap", 4L);
-    assertThat(read(sale, "lines[].first", "bill.lines[].id")).containsExactly(new Elements(List.of("l1")));
+    assertThat(read(sale, "lines[].first", "bill.lines[].id"))
+        .containsExactly(new Elements(List.of("l1")));
   }
 
   @Test

@@ -28,7 +28,9 @@ public final class FieldPath {
   /** The rest of the path after {@link #head}. Null unless a collection's elements are read. */
   private final @Nullable String ofElements;
 
-  /** What reads the elements unless the path {@link #isGuarded}, and then each last step has one. */
+  /**
+   * What reads the elements unless the path {@link #isGuarded}, and then each last step has one.
+   */
   private final @Nullable ElementPath elements;
 
   private final AllowedMethods methods;
@@ -42,7 +44,12 @@ public final class FieldPath {
    * @param contents takes the member's value out of its wrappers
    * @param next the next part, in each class that the value turns out to have
    */
-  private record Step(PathPart member, HashedFields secrets, Contents contents, ClassTable<Step> next, @Nullable ElementPath elements) {}
+  private record Step(
+      PathPart member,
+      HashedFields secrets,
+      Contents contents,
+      ClassTable<Step> next,
+      @Nullable ElementPath elements) {}
 
   /** A collection's elements, or null if they cannot be read, and what reads them. */
   private record Listed(ElementPath path, @Nullable Listing listing) {}
@@ -159,7 +166,10 @@ public final class FieldPath {
       throws Throwable {
     Object ofNull = parts.length == 1 ? null : Values.UNREADABLE;
     if (elements != null) {
-      Listed within = element == null ? new Listed(elements, elements.list(ofNull)) : listIn(element, elements, listed);
+      Listed within =
+          element == null
+              ? new Listed(elements, elements.list(ofNull))
+              : listIn(element, elements, listed);
       return within.path.putEach(within.listing, into, room, listed);
     } else if (element == null) {
       into.put(ofNull);
@@ -204,7 +214,8 @@ public final class FieldPath {
   }
 
   /** Returns the value, or else the payload into which it has put a primitive. */
-  private @Nullable Object walk(Object message, @Nullable Payload into, Step @Nullable [] last) throws Throwable {
+  private @Nullable Object walk(Object message, @Nullable Payload into, Step @Nullable [] last)
+      throws Throwable {
     Object owner = message;
     Step step = first;
     for (int part = 1; part < parts.length; part++) {
@@ -290,8 +301,16 @@ public final class FieldPath {
     boolean isLast = part == parts.length - 1;
     boolean isEnd = isLast && ofElements == null;
     boolean isSecret = isEnd ? after.areReachedByEnd() : after.areReached();
-    ElementPath each = isLast && isGuarded && ofElements != null ? new ElementPath(ofElements, methods, after) : null;
-    return new Step(isSecret ? PathPart.UNREADABLE : member, after, new Contents(after), new ClassTable<>(), each);
+    ElementPath each =
+        isLast && isGuarded && ofElements != null
+            ? new ElementPath(ofElements, methods, after)
+            : null;
+    return new Step(
+        isSecret ? PathPart.UNREADABLE : member,
+        after,
+        new Contents(after),
+        new ClassTable<>(),
+        each);
   }
 
   private PathPart find(Class<?> type, String part) {

@@ -1,6 +1,5 @@
 package io.causeline.recorder.fields;
 
-import java.util.stream.Stream;
 import io.causeline.wire.FieldNames;
 import java.util.Collections;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The hashed fields, as seen from some place along a path that is not hashed. Such a path must not
@@ -23,7 +23,8 @@ public final class HashedFields {
           "values?|keys?|keyset|get|orelsethrow|(head|last)(option)?|first|tooption|tostring|[0-9]+");
 
   /** These give what the agent reads anyway, since it takes wrappers off. */
-  private static final Pattern OF_WRAPPERS = Pattern.compile("value|get|orelsethrow|tooption|tostring");
+  private static final Pattern OF_WRAPPERS =
+      Pattern.compile("value|get|orelsethrow|tooption|tostring");
 
   private static final Pattern SLOT = Pattern.compile("[0-9]+");
   private static final Pattern COUNTING =
@@ -41,7 +42,8 @@ public final class HashedFields {
   /** Whether the latest step went into a collection or the like. Else `first` may be a field. */
   private final boolean isInHolder;
 
-  private HashedFields(Set<List<String>> all, boolean hidesIds, Set<List<String>> ahead, boolean isInHolder) {
+  private HashedFields(
+      Set<List<String>> all, boolean hidesIds, Set<List<String>> ahead, boolean isInHolder) {
     this.isInHolder = isInHolder;
     this.hidesIds = hidesIds;
     this.all = all;
@@ -82,7 +84,8 @@ public final class HashedFields {
     }
     Set<String> sought = all.stream().flatMap(List::stream).collect(Collectors.toSet());
     StoredNames step = new StoredNames(owner, part, sought);
-    if ((hidesIds && step.mayGiveAnId()) || (step.isWorkedOut() && step.mayGiveAny(fieldsOnTheWay()))) {
+    if ((hidesIds && step.mayGiveAnId())
+        || (step.isWorkedOut() && step.mayGiveAny(fieldsOnTheWay()))) {
       return with(Set.of(List.of()), false);
     }
     Set<List<String>> next = passing(step.names());
@@ -113,7 +116,9 @@ public final class HashedFields {
     return with(next, true);
   }
 
-  /** Whether taking the content out of this wrapper, with no part for it, is a hashed path's step. */
+  /**
+   * Whether taking the content out of this wrapper, with no part for it, is a hashed path's step.
+   */
   boolean mayBeIn(Class<?> wrapper) {
     return !all.isEmpty()
         && !StoredNames.isLibrarys(wrapper)
@@ -150,7 +155,8 @@ public final class HashedFields {
     return Stream.concat(all.stream(), ahead.stream())
         .map(
             way -> {
-              List<String> own = way.stream().filter(it -> !OF_HOLDERS.matcher(it).matches()).toList();
+              List<String> own =
+                  way.stream().filter(it -> !OF_HOLDERS.matcher(it).matches()).toList();
               return own.isEmpty() ? way : own;
             })
         .toList();

@@ -75,7 +75,8 @@ final class StoredNames {
   /** Whether it may read all the fields of one of these ways, and so the value at its end. */
   boolean mayGiveAny(List<List<String>> ways) {
     Set<String> read = new HashSet<>(names);
-    boolean isUnknown = mayReadAll && !Privileged.get(() -> addNamesWithin(owner, read, new HashSet<>()));
+    boolean isUnknown =
+        mayReadAll && !Privileged.get(() -> addNamesWithin(owner, read, new HashSet<>()));
     return isUnknown || ways.stream().anyMatch(read::containsAll);
   }
 
