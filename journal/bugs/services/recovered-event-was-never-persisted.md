@@ -6,7 +6,7 @@
 
 **Cause.** A write that is given up has no `persists`. The monitors doubted it only if a query had read it.
 
-**Fix.** `RecoveredWrites` also asks which recoveries have reached its state, by the same links that order a recovery after a write. A verdict is unchecked if such a recovery may come before the trigger, or the write after it. A recovery that stops short of the write leaves the report standing.
+**Fix.** `Recoveries` also asks which recoveries have reached its state, by the same links that order a recovery after a write. A verdict is unchecked if such a recovery may come before the trigger, or the write after it. A recovery that stops short of the write leaves the report standing.
 
 The agent could instead record a `persists` as it replays the event. That would decide the verdict, but only where the same JVM recovers, and a callback that never ran would seem to have a confirmation. Declaring a loss at each failed write would have taken the true reports of a journal that is down.
 

@@ -12,7 +12,7 @@ import io.causeline.agent.trace.core.HandlerEvents;
 import io.causeline.agent.trace.core.Journals;
 import io.causeline.agent.trace.core.LateWrites;
 import io.causeline.agent.trace.core.PersistenceLane;
-import io.causeline.agent.trace.core.Redeliveries;
+import io.causeline.agent.trace.actors.Redeliveries;
 import io.causeline.agent.trace.core.StoreRequests;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;

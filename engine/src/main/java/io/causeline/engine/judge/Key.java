@@ -11,7 +11,7 @@ import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Persisted;
 import io.causeline.engine.order.RecentWrites;
-import io.causeline.engine.order.RecoveredWrites;
+import io.causeline.engine.order.Recoveries;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -308,7 +308,7 @@ final class Key {
     }
     Doubt recovered =
         use.hasOpenWrites()
-            ? RecoveredWrites.recoveredBefore(graph(), row.id(cell), from, to)
+            ? Recoveries.recoveredBefore(graph(), row.id(cell), from, to)
             : null;
     if (recovered != null || !use.wasRead(Channels.JOURNAL, from, to)) {
       return recovered;

@@ -218,8 +218,8 @@ public record Persisted(
   public static @Nullable Doubt givenUpAfter(Graph graph, long record, long from, long to) {
     CrossingUse use = graph.coverage.crossings();
     long frontier = graph.moment.frontier();
-    long[] givenUp = RecoveredWrites.givenUp(graph, from, to);
-    Doubt recovered = RecoveredWrites.recoveredAfter(graph, record, from, to);
+    long[] givenUp = Recoveries.givenUp(graph, from, to);
+    Doubt recovered = Recoveries.recoveredAfter(graph, record, from, to);
     if (givenUp.length == 0
         || recovered != null
         || !use.wasRead(Channels.JOURNAL, from, frontier)) {

@@ -182,7 +182,7 @@ public final class Search {
     }
     Order order = before(graph, a, persisted.earliest(a), b, through);
     if (order.answer() != Answer.YES && a.type.event() == EventKind.PERSIST) {
-      order = RecoveredWrites.orByRecovery(order, graph, a, b, through);
+      order = Recoveries.orByRecovery(order, graph, a, b, through);
     }
     Doubt unread = persisted.doubt();
     return order.answer() == Answer.NO && unread != null ? Order.unknown(unread) : order;

@@ -150,8 +150,8 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   @Nullable Map<Object, Integer> watchSites;
   int timeoutSite;
 
-  /** See {@link Redeliveries#beginAfterRecovery}. */
-  boolean repeatsRecovered;
+  /** Whether it has just recovered, and is repeating its unconfirmed deliveries. */
+  public boolean repeatsRecovered;
 
   /** Null until something is known that its end will come after. */
   public @Nullable Ending ending;

@@ -12,11 +12,11 @@ import io.causeline.recorder.Recorder;
  * past would cost every verdict on order too. So it passes an actor that hides only causes, and
  * that serves once, so that it orders nothing.
  */
-final class UnknownCauses {
+public final class UnknownCauses {
   private UnknownCauses() {}
 
   /** A send that comes after what the context has entered, and that any of its past may cause. */
-  static Carrier after(Context context, TracedActor keeper) {
+  public static Carrier after(Context context, TracedActor keeper) {
     Recorder recorder = Node.recorder();
     recorder.send(context, BuiltIn.REQUEST);
     long record = context.stampId();
