@@ -307,9 +307,7 @@ final class Key {
       return null;
     }
     Doubt recovered =
-        use.hasOpenWrites()
-            ? Recoveries.recoveredBefore(graph(), row.id(cell), from, to)
-            : null;
+        use.hasOpenWrites() ? Recoveries.recoveredBefore(graph(), row.id(cell), from, to) : null;
     if (recovered != null || !use.wasRead(Channels.JOURNAL, from, to)) {
       return recovered;
     } else if (hasPersistsPastFrontier(check, slot, to)) {

@@ -1,19 +1,19 @@
 package io.causeline.engine.order;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.causeline.engine.protocol.Walk;
-import io.causeline.engine.protocol.OpenWrite;
-import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Channels;
+import io.causeline.engine.protocol.OpenWrite;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.Relation;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalAge;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether a recovery read what another actor wrote, whatever the two are called.

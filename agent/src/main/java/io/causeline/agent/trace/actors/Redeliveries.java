@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.core.UnknownCauses;
-import io.causeline.agent.trace.core.Activation;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.core.Activation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.UnknownCauses;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
