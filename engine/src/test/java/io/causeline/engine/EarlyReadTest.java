@@ -201,4 +201,23 @@ class EarlyReadTest {
     payment.wakes().records(persists(new Ack(7), 2, write));
     return scene.now();
   }
+
+  @Test
+  void aWriteWhoseConfirmationWasLostLeavesLaterWritesChecked() throws RuleException {
+    var shop =
+        new Scene(
+            "rule r { when any persists Ack(shipment: s)"
+                + " must not be followed by any sends Release(shipment: s) within 2s }");
+    shop.pass(Duration.ofSeconds(6));
+    shop.east.start("Payment", 1).wakes().records(Services.stores(1));
+    shop.pass(Duration.ofSeconds(1));
+    shop.east.declaresLoss("the agent's process was killed");
+    shop.pass(Duration.ofSeconds(10));
+    Scene.Entity payment = shop.east.start("Payment", 2).wakes();
+    Scene.Sent write = payment.records(Services.stores(2));
+    payment.records(Services.persists(new Freight.Ack(2), 2, write));
+    shop.pass(Duration.ofSeconds(8));
+
+    assertThat(shop.counts("r").held()).isOne();
+  }
 }

@@ -4,7 +4,7 @@ import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.order.NodesById;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;

@@ -8,7 +8,7 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.order.Moment;
+import io.causeline.engine.host.Moment;
 import io.causeline.engine.order.Persisted;
 import io.causeline.engine.order.RecentWrites;
 import io.causeline.engine.order.Recoveries;
@@ -291,7 +291,14 @@ final class Key {
   /** The lowest clock, but for its error, of anything that can follow an event. */
   long futureBegins(Check check, int cell) {
     long clock = row.clock(cell);
-    return check.namesPersists && isPersists(cell) ? clock - readEarlyBy(check, clock) : clock;
+    if (!check.namesPersists || !isPersists(cell)) {
+      return clock;
+    }
+    // Until its time is up, a window can only be flagged.
+    boolean waits = check.hasTime && !check.hasSteps && clock <= moment.frontier();
+    long judgedAt = Math.max(moment.frontier(), waits ? clock + check.clause.withinMicros() : 0);
+    long longest = coverage.writtenEarlierBy(row.id(cell), clock, judgedAt);
+    return clock - coverage.readEarlyBy(clock, longest);
   }
 
   /**

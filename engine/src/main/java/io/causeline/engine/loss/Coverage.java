@@ -152,7 +152,24 @@ public final class Coverage {
    * read itself may be lost.
    */
   public long readEarlyBy(long time) {
-    long longest = known.crossings.writtenEarlierBy(time);
+    return readEarlyBy(time, known.crossings.writtenEarlierBy(time));
+  }
+
+  /**
+   * How long before one {@code persists} its write may have begun. Its confirmation is recorded
+   * right after it, so a write that is still open later is another's, unless that was lost.
+   *
+   * @param judgedAt no verdict rests on the answer before this time
+   */
+  public long writtenEarlierBy(long record, long clock, long judgedAt) {
+    long confirmedBy = clock + Timing.RETRY;
+    return judgedAt >= confirmedBy && !hasLost(Stamp.node(record), clock, confirmedBy)
+        ? known.crossings.confirmedWithin(clock)
+        : known.crossings.writtenEarlierBy(clock);
+  }
+
+  /** As {@link #readEarlyBy(long)}, if the write began at most {@code longest} before. */
+  public long readEarlyBy(long time, long longest) {
     long from = time - longest - clocks.skewSince(time - longest);
     boolean may =
         longest != 0

@@ -201,7 +201,12 @@ public final class CrossingUse {
 
   /** How long before a {@code persists} of this time, or later, its write may have begun. */
   public long writtenEarlierBy(long time) {
-    return Math.max(confirmations.skewSince(time), time - unconfirmedSince);
+    return Math.max(confirmedWithin(time), time - unconfirmedSince);
+  }
+
+  /** The same for one whose confirmation has been taken, so that it is none of the open writes. */
+  public long confirmedWithin(long time) {
+    return confirmations.skewSince(time);
   }
 
   void write(ByteWriter out) {

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.host.Moment;
 import static io.causeline.engine.protocol.WriteWitness.WORDS;
 
 import io.causeline.engine.protocol.Extent;

@@ -2,7 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
-import io.causeline.engine.order.NodesById;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.state.Chunks;

@@ -4,7 +4,7 @@ import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.order.NodesById;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;

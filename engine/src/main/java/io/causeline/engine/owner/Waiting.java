@@ -2,7 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.order.Moment;
+import io.causeline.engine.host.Moment;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 

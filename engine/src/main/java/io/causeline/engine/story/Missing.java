@@ -1,6 +1,6 @@
 package io.causeline.engine.story;
 
-import io.causeline.engine.order.NodesById;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.protocol.ScanReply;
 import io.causeline.engine.protocol.ScanReply.Lost;
 import io.causeline.engine.protocol.Span;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
-import io.causeline.engine.order.NodesById;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;

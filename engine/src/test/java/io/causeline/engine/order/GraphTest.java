@@ -1,5 +1,7 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.host.NodesById;
+import io.causeline.engine.host.Moment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

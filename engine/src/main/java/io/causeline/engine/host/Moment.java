@@ -1,4 +1,4 @@
-package io.causeline.engine.order;
+package io.causeline.engine.host;
 
 /**
  * How far a partition had come when a key's judging began. It stays so while the key waits.

@@ -1,4 +1,4 @@
-package io.causeline.engine.order;
+package io.causeline.engine.host;
 
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
