@@ -20,7 +20,7 @@ RULES = """
 rule quiet { when Book persists Saved(k: k) must not be followed by Book sends Oops(k: k) within 2s }
 rule twin { when Book sends Told(k: k) must not be followed by Book sends Oops(k: k) within 2s }
 """
-SOURCE = '''
+SOURCE = """
 import com.typesafe.config.*;
 import java.util.concurrent.*;
 import org.apache.pekko.actor.*;
@@ -64,11 +64,21 @@ public class Books {
     }
   }
 }
-'''
+"""
 
 with programs.ProgramRun(RULES, "Exit.java") as run:
-    class_path = javac(programs.libraries(), run.work / "own", "-nowarn", run.file("Books.java", SOURCE))
-    command = ["java", run.agent_flag("shop"), "-Xmx300m", "-XX:TieredStopAtLevel=1", "-cp", class_path, "Books"]
+    class_path = javac(
+        programs.libraries(), run.work / "own", "-nowarn", run.file("Books.java", SOURCE)
+    )
+    command = [
+        "java",
+        run.agent_flag("shop"),
+        "-Xmx300m",
+        "-XX:TieredStopAtLevel=1",
+        "-cp",
+        class_path,
+        "Books",
+    ]
     run.programs.append(shop := Program("shop", command, run.work / "shop.log"))
     shop.wait_for("ready")
     time.sleep(3)
@@ -87,6 +97,15 @@ if not ends:
     give_up("the loss has no closed gap")
 gaps = [it for it in gaps if it["cause"] != "behind"]
 later = {k: at for k, at in times.items() if at > max(ends) + 8}
-left = {rule: [at - max(ends) for k, at in later.items() if programs.under_gap(gaps, rule, k, at, 0.1)] for rule in ("quiet", "twin")}
-print(f"Of {len(later)} later triggers:", *(f"{len(it)} of {rule} are unchecked, until {max(it, default=0):.0f} s after the loss." for rule, it in left.items()))
+left = {
+    rule: [at - max(ends) for k, at in later.items() if programs.under_gap(gaps, rule, k, at, 0.1)]
+    for rule in ("quiet", "twin")
+}
+print(
+    f"Of {len(later)} later triggers:",
+    *(
+        f"{len(it)} of {rule} are unchecked, until {max(it, default=0):.0f} s after the loss."
+        for rule, it in left.items()
+    ),
+)
 sys.exit(1 if left["quiet"] else 0)

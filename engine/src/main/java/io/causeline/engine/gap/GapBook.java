@@ -2,9 +2,9 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;

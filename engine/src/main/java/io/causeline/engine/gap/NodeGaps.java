@@ -1,11 +1,11 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.host.PastRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;

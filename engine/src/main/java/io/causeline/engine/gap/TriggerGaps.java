@@ -1,8 +1,8 @@
 package io.causeline.engine.gap;
 
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.host.NodesById;
 import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
 import io.causeline.report.Report;

@@ -1,11 +1,11 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Budget;
+import io.causeline.engine.host.Moment;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Directory;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.host.Moment;
-import io.causeline.engine.host.NodesById;
 
 /** Gives a key an empty graph when it first has a question. */
 public record GraphMaker(

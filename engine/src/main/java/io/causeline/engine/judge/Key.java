@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Moment;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.budget.Effort;
 import io.causeline.engine.judge.budget.TriggerBudget;
@@ -8,7 +9,6 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.host.Moment;
 import io.causeline.engine.order.Persisted;
 import io.causeline.engine.order.RecentWrites;
 import io.causeline.engine.order.Recoveries;

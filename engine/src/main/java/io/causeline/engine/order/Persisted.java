@@ -53,7 +53,9 @@ public record Persisted(
     }
     long since = Math.max(0, event.clock - Timing.WRITE_AWAITED);
     CrossingUse use = graph.coverage.crossings();
-    long written = event.clock - graph.coverage.writtenEarlierBy(event.id, event.clock, graph.moment.frontier());
+    long written =
+        event.clock
+            - graph.coverage.writtenEarlierBy(event.id, event.clock, graph.moment.frontier());
     Persisted seen =
         use.wasRead(Channels.JOURNAL, Math.min(since, written), Long.MAX_VALUE)
             ? graph.resume(new Key(event.id), () -> find(graph, event, since))

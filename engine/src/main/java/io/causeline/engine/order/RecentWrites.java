@@ -1,8 +1,8 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.host.Moment;
 import static io.causeline.engine.protocol.WriteWitness.WORDS;
 
+import io.causeline.engine.host.Moment;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.WriteWitness;
 import io.causeline.wire.Slices;

@@ -2,11 +2,11 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.loss.UnmonitoredWrites;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Recovered;

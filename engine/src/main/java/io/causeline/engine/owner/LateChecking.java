@@ -4,9 +4,9 @@ import static io.causeline.engine.owner.late.Debts.CALM_MICROS;
 
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.owner.late.Debt;
 import io.causeline.engine.owner.late.Debts;
 import io.causeline.engine.owner.late.Snapshot;

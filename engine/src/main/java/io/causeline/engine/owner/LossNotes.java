@@ -1,12 +1,12 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.Unjudged;
+import io.causeline.engine.host.Moment;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.host.Moment;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Fate;

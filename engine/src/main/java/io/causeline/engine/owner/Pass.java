@@ -2,12 +2,12 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Moment;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.host.Moment;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Residences;

@@ -2,9 +2,9 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.owner.late.Snapshot;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;

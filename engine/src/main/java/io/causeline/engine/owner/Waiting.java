@@ -1,8 +1,8 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.Moment;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.host.Moment;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 

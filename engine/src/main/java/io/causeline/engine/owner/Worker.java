@@ -1,11 +1,11 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.Moment;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.judge.partition.JudgedPartition;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.host.Moment;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.state.Row;

@@ -2,13 +2,13 @@ package io.causeline.engine.story;
 
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
+import io.causeline.engine.host.Moment;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Directory;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Followers;
 import io.causeline.engine.order.Graph;
-import io.causeline.engine.host.Moment;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;

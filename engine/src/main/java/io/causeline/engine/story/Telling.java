@@ -2,9 +2,9 @@ package io.causeline.engine.story;
 
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.Span;

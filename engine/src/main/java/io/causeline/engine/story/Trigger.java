@@ -1,8 +1,8 @@
 package io.causeline.engine.story;
 
 import io.causeline.engine.chain.ChainBuilder;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.NodesById;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;

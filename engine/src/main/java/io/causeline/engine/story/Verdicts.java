@@ -1,7 +1,7 @@
 package io.causeline.engine.story;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.NodesById;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Gap;

@@ -3,8 +3,8 @@ package io.causeline.engine.gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.InstalledRule;
-import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.NodesById;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;

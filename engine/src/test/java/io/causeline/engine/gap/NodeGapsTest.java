@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.host.NodesById;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;

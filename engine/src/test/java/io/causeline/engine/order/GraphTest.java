@@ -1,10 +1,10 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.host.NodesById;
-import io.causeline.engine.host.Moment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.engine.host.Moment;
+import io.causeline.engine.host.NodesById;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.report.NodeState;
