@@ -124,9 +124,12 @@ object StrangersApp {
   private def keepsItsOwnOrder(shared: Shared): Unit = {
     val (reactors, rxs) = (Schedulers.parallel.createWorker(), Rx.computation.createWorker())
     val (newThread, loop) = (Rx.newThread.createWorker(), shared.withNoPast(new OwnPool(1)))
+    val (parallel, elastic) = (Schedulers.newParallel("one", 1), Schedulers.newBoundedElastic(1, 9, "one"))
     val serial = List(
       Hop("reactor-worker")(reactors.schedule(_)),
       Hop("reactor-single")(Schedulers.single.schedule(_)),
+      Hop("reactor-parallelOfOne")(parallel.schedule(_)),
+      Hop("reactor-elasticOfOne")(elastic.schedule(_)),
       Hop("rx3-worker")(rxs.schedule(_)),
       Hop("rx3-newThread")(newThread.schedule(_)),
       Hop("rx3-single")(Rx.single.scheduleDirect(_)),

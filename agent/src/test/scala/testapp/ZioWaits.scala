@@ -75,6 +75,27 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
     signalled("hub", isFollowed = false, subscribed)(_._1.publish(1), _._2.take),
     signalled("hubPoll", isFollowed = false, subscribed)(_._1.publish(1), it => until(it._2.poll.map(_.nonEmpty)))).filter(way => way.name != "finalizer" || canCountFinalizers)
 
+  /** These ends would interrupt a child that is still waiting, unless it cannot be interrupted. */
+  override def playAll(): Unit = {
+    super.playAll()
+    val ends = List[(String, (F, F) => F)](
+      "parent" -> ((child, meanwhile) => all(child.fork, meanwhile).fork.flatMap(_.join)),
+      "grandparent" -> ((child, meanwhile) => all(all(child.fork, meanwhile).fork, sleep(60)).fork.flatMap(_.join)),
+      "scope" -> ((child, meanwhile) => Scope.make.flatMap(scope => all(child.forkIn(scope), meanwhile, scope.close(Exit.unit)))))
+    for ((name, end) <- ends; isSure <- List(false, true)) shared.play(s"zio-forgottenJoin-$name-$isSure") {
+      val (heard, ended) = (new Marks(shared), new java.util.concurrent.Semaphore(0))
+      val answer = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(Promise.make[Nothing, Int]).getOrThrow())
+      val await = all(ZIO.attempt(heard.add()), answer.await, ZIO.attempt(ended.release()))
+      val child = (if (isSure) await.uninterruptible else await).ensuring(ZIO.unit)
+      shared.step(launch(all(end(child, all(blocking(ended.acquire()), sleep(30))), blocking(heard.add()))))
+      val asked = heard.next()
+      val answered = shared.step { val note = shared.mark(); launch(answer.succeed(1)); note }
+      val after = heard.next()
+      Claims.before(asked, after)
+      if (isSure) Claims.before(answered, after) else Claims.notBefore(answered, after)
+    }
+  }
+
   /** Older releases lack this method. */
   private def canCountFinalizers = classOf[Scope.Closeable].getMethods.exists(_.getName == "size")
   private def hasFinalizer(scope: Scope.Closeable) = classOf[Scope.Closeable].getMethod("size").invoke(scope) != 0

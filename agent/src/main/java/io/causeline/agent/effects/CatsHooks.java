@@ -54,7 +54,7 @@ public final class CatsHooks {
   public static final class MakeIoFiber {
     @OnMethodExit
     public static void exit(@This Holder fiber) {
-      Fiber.make(fiber);
+      Fiber.make(fiber, null);
     }
   }
 

@@ -39,6 +39,9 @@ public final class Fiber {
   /** Whether it is about to wait for a count, whose last member alone will wake it. */
   volatile boolean awaitsCount;
 
+  /** Null unless it is ZIO's. */
+  final @Nullable Deeds deeds;
+
   /** Its own children, if it has had any. It cannot end before they have. */
   private @Nullable Group children;
 
@@ -61,9 +64,13 @@ public final class Fiber {
     }
   }
 
+  private Fiber(@Nullable Deeds deeds) {
+    this.deeds = deeds;
+  }
+
   /** Notes a new fiber, which is a task of the running code. */
-  static void make(Holder fiber) {
-    fiber.causelineHold(new Fiber());
+  static void make(Holder fiber, @Nullable Deeds deeds) {
+    fiber.causelineHold(new Fiber(deeds));
   }
 
   /**
@@ -86,6 +93,12 @@ public final class Fiber {
   static @Nullable Fiber running() {
     Run run = RUNNING.get();
     return run == null ? null : run.fiber;
+  }
+
+  /** The same, unless something else is running inside it. */
+  static @Nullable Fiber runningIn(Frame frame) {
+    Run run = RUNNING.get();
+    return run == null || run.frame != frame ? null : run.fiber;
   }
 
   /** Enters a run, which lasts until {@link #leave}. */
@@ -119,7 +132,9 @@ public final class Fiber {
     Group own = children == null ? new Group() : children;
     children = own;
     child.siblings = own;
-    own.add(child, child.end);
+    if (child.end != null && child.deeds != null) {
+      own.add(child, child.deeds.saved());
+    }
   }
 
   /** Notes that it ends, in its last run. */
@@ -128,11 +143,12 @@ public final class Fiber {
       children.join();
       children = null;
     }
+    Completion done = deeds == null ? null : deeds.soFar();
     end = Results.ownPast();
     Group others = siblings;
     if (others != null) {
       siblings = null;
-      others.add(this, end);
+      others.add(this, done);
     }
   }
 
@@ -164,6 +180,9 @@ public final class Fiber {
 
   private static void save(Run run) {
     if (Frames.current().top() == run.frame) {
+      if (run.fiber.deeds != null) {
+        var unused = run.fiber.deeds.soFar();
+      }
       run.soFar = SetUp.callback();
     }
   }
@@ -185,11 +204,14 @@ public final class Fiber {
       Results.take(Completion.UNKNOWN);
       return;
     }
+    boolean hasActed = frame.continuation.hasActed;
+    Deeds deeds = run.fiber.deeds;
     Completion past = isInSequence ? frame.pastSoFar() : null;
     Continuation.end(frame);
     run.frame = Continuation.begin(giver);
     if (past != null) {
       Waits.follow(run.frame, past);
     }
+    run.frame.continuation.hasActed = hasActed || (deeds != null && !deeds.isInterruptible());
   }
 }

@@ -37,6 +37,12 @@ final class Group {
     add(Fiber.running(), Results.ownPast());
   }
 
+  /** The same for a member whom that wait would have interrupted. */
+  void leaveDeeds() {
+    Deeds deeds = Deeds.in(Frames.current().top());
+    add(Fiber.running(), deeds == null ? Results.ownPast() : deeds.soFar());
+  }
+
   void add(@Nullable Fiber member, @Nullable Completion past) {
     if (past != null) {
       leaver.updateAndGet(
@@ -48,8 +54,16 @@ final class Group {
   /** Notes that the running code has found the members that have left gone. */
   void join() {
     Object left = leaver.get();
-    if (left != null && left != Fiber.running()) {
-      ended.joined();
+    if (left == null || left == Fiber.running()) {
+      return;
+    }
+    Frame frame = Frames.current().top();
+    boolean hasActed = frame.continuation.hasActed;
+    ended.joined();
+    Deeds deeds = Deeds.in(frame);
+    if (deeds != null) {
+      frame.continuation.hasActed = hasActed;
+      deeds.add(ended.fold());
     }
   }
 

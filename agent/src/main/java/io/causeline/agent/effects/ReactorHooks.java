@@ -1,5 +1,7 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.core.OneThread;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
@@ -33,6 +35,30 @@ public final class ReactorHooks {
   private static final String BLOCK_OPTIONAL = PACKAGE + "BlockingOptionalMonoSubscriber";
 
   private ReactorHooks() {}
+
+  @Hook(in = "reactor.core.scheduler.ParallelScheduler", method = Hook.CONSTRUCTOR, arity = 2)
+  public static final class MakeParallel {
+    @OnMethodExit
+    public static void exit(@Argument(0) int threads, @Argument(1) Object factory) {
+      // The default schedulers are made in this method, and are everybody's whatever their size.
+      if (threads == 1 && Callers.walk(all -> all.noneMatch(ReactorHooks::makesDefault))) {
+        OneThread.noteOnlyThreadOf(factory);
+      }
+    }
+  }
+
+  @Hook(in = "reactor.core.scheduler.BoundedElasticScheduler", method = Hook.CONSTRUCTOR, arity = 5)
+  public static final class MakeElastic {
+    @OnMethodExit
+    public static void exit(@Argument(0) int threads, @Argument(2) Object factory) {
+      MakeParallel.exit(threads, factory);
+    }
+  }
+
+  private static boolean makesDefault(StackWalker.StackFrame frame) {
+    return frame.getClassName().equals("reactor.core.scheduler.Schedulers")
+        && frame.getMethodName().equals("cache");
+  }
 
   /** The pasts of the elements that wait in one source's queue of a {@code Flux.zip}. */
   private static final class Waiting {

@@ -1,5 +1,6 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
@@ -32,7 +33,13 @@ final class Results {
 
   static void take(@Nullable Completion past) {
     if (past != null) {
-      Waits.join(Frames.current().top(), past);
+      Frame frame = Frames.current().top();
+      boolean hasActed = frame.continuation.hasActed;
+      Waits.join(frame, past);
+      Deeds deeds = frame.continuation.hasActed == hasActed ? null : Deeds.in(frame);
+      if (deeds != null && deeds.isInterruptible()) {
+        frame.continuation.hasActed = false;
+      }
     }
   }
 

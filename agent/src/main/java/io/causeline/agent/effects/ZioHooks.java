@@ -1,5 +1,9 @@
 package io.causeline.agent.effects;
 
+import io.causeline.recorder.fields.StoredField;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.weave.Advice.Argument;
@@ -23,13 +27,25 @@ public final class ZioHooks {
   private static final String OLD_STATE = "zio.Scope$Running";
   private static final String ONE_SHOT = "zio.internal.OneShot";
 
+  private static final String FLAGS = "_runtimeFlags";
+
+  private static final ClassFacts<StoredField> FLAGS_FIELDS =
+      ClassFacts.from(
+          type ->
+              Reflect.instanceFields(type).stream()
+                  .filter(field -> field.getName().equals(FLAGS) && field.trySetAccessible())
+                  .map(StoredField::new)
+                  .findFirst()
+                  .orElseThrow());
+
   private ZioHooks() {}
 
   @Hook(in = FIBER, method = Hook.CONSTRUCTOR)
   public static final class MakeZioFiber {
     @OnMethodExit
-    public static void exit(@This Holder fiber) {
-      Fiber.make(fiber);
+    public static void exit(@This Holder fiber, @FieldValue(FLAGS) int mustBeThere) {
+      StoredField flags = FLAGS_FIELDS.get(fiber.getClass());
+      Fiber.make(fiber, new Deeds(() -> (int) flags.wholeIn(fiber)));
     }
   }
 
@@ -124,9 +140,12 @@ public final class ZioHooks {
         @Argument(0) Object scope, @Argument(1) Object state, @Argument(2) Object next) {
       if (next.getClass().getName().endsWith("$Exited")) {
         Group.of(scope).join();
+      } else if (Reflect.callLong(next, "nextKey") != Reflect.callLong(state, "nextKey")) {
+        Group.of(scope).leave();
+        return;
       }
       if (next != state) {
-        Group.of(scope).leave();
+        Group.of(scope).leaveDeeds();
       }
     }
   }
@@ -138,7 +157,11 @@ public final class ZioHooks {
   public static final class ChangeOldScope {
     @OnMethodEnter
     public static void enter(@This Object scope, @MethodName String method) {
-      Group.of(scope).leave();
+      if (method.equals("addIfOpen")) {
+        Group.of(scope).leave();
+      } else {
+        Group.of(scope).leaveDeeds();
+      }
       if (method.equals("releaseAll")) {
         Group.of(scope).joinBeforeNextRecord();
       }

@@ -35,9 +35,9 @@ public final class QueueHooks {
   @Hook(in = POOL, method = Hook.CONSTRUCTOR, arity = 7)
   public static final class NewPool {
     @OnMethodExit
-    public static void exit(@This Object pool, @Argument(4) BlockingQueue<?> queue) {
+    public static void exit(@This Object pool, @Argument(4) BlockingQueue<?> queue, @Argument(5) Object threads) {
       Discards.register(pool, queue);
-      OneThread.register(pool, queue);
+      OneThread.register(pool, queue, threads);
     }
   }
 

@@ -86,6 +86,9 @@ public final class Continuation {
 
   public boolean gaveTask;
 
+  /** Whether it has sent, written or waited since a fiber last reset this. A set-up is none. */
+  public boolean hasActed;
+
   /** Whether it has sent a message of the application's, or has run a callback of its own. */
   boolean reachedApplication;
 
@@ -589,6 +592,7 @@ public final class Continuation {
     passedOn = false;
     gaveTask = false;
     reachedApplication = false;
+    hasActed = false;
   }
 
   private boolean isScalas() {

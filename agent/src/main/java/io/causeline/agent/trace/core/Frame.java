@@ -592,6 +592,8 @@ public final class Frame extends OwnCarrier {
       continuation.reachedApplication = true;
       continuation.beforeHandingOn();
     }
+    continuation.hasActed |=
+        content != BuiltIn.COMPLETION && content != BuiltIn.CALLBACK && content != BuiltIn.TASK;
     open();
     Object recorded = applications ? content : MessageClasses.asRecorded(content);
     Node.recorder()

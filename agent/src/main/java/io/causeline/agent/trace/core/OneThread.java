@@ -25,7 +25,7 @@ public final class OneThread {
   private static final IdentityTable<OneThread> BY_FACTORY = new IdentityTable<>();
   private static final IdentityTable<OneThread> BY_WORKER = new IdentityTable<>();
 
-  /** Null for a worker, whose tasks all follow each other. */
+  /** Null if its tasks surely follow each other. */
   private final @Nullable PoolMaker maker;
 
   /** Whether it is unknown if the running task is promised to follow the earlier ones. */
@@ -48,11 +48,24 @@ public final class OneThread {
   }
 
   /** Notes a new pool. */
-  public static void register(Object pool, BlockingQueue<?> queue) {
+  public static void register(Object pool, BlockingQueue<?> queue, Object threadFactory) {
+    OneThread chosen = BY_FACTORY.get(threadFactory);
+    if (chosen != null) {
+      BY_EXECUTOR.update(pool, none -> chosen);
+      return;
+    }
     register(
         pool,
         queue.getClass().getClassLoader() == null
             && queue.remainingCapacity() > Integer.MAX_VALUE / 2);
+  }
+
+  /**
+   * Notes that the application has asked a library for a scheduler with one thread. Its pools, of
+   * which it has one at a time, will have this factory of threads.
+   */
+  public static void noteOnlyThreadOf(Object threadFactory) {
+    BY_FACTORY.update(threadFactory, none -> new OneThread(null, true));
   }
 
   /** Notes the thread of a new {@code java.util.Timer}. */
@@ -90,7 +103,7 @@ public final class OneThread {
 
   /** The tasks that this one follows, if there are any. Call it as the task begins. */
   public @Nullable OneThread queueOf(Object task) {
-    PoolMaker.Order order = Objects.requireNonNull(maker).order();
+    PoolMaker.Order order = maker == null ? PoolMaker.Order.ALL : maker.order();
     Object worker = order == PoolMaker.Order.BY_WORKER ? Workers.of(task) : Workers.ONLY;
     isInDoubt = order == PoolMaker.Order.UNKNOWN || worker == null;
     if (worker == null || worker == Workers.ONLY) {

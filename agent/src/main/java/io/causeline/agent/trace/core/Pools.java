@@ -93,7 +93,7 @@ public final class Pools {
     }
 
     /** A few sends that come after it all. They take its place, for whoever waits next. */
-    private @Nullable Completion fold() {
+    public @Nullable Completion fold() {
       Completion all = sends.get();
       Completion few = Folds.shorten(all, null);
       if (few != all) {
