@@ -1,12 +1,13 @@
 package io.causeline.agent.effects;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntSupplier;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Folds;
-import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Folds;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a fiber of ZIO has done, as against what it has only waited for. A parent's or a scope's end
  * would have interrupted such a wait. So it promises that the fiber does nothing more, and not that

@@ -1,10 +1,10 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Folds;
+import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Waits;

@@ -1,18 +1,18 @@
 package io.causeline.agent.effects;
 
-import io.causeline.recorder.fields.StoredField;
-import io.causeline.agent.weave.Advice.FieldValue;
-import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Loaders;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.fields.StoredField;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -35,7 +35,8 @@ public final class QueueHooks {
   @Hook(in = POOL, method = Hook.CONSTRUCTOR, arity = 7)
   public static final class NewPool {
     @OnMethodExit
-    public static void exit(@This Object pool, @Argument(4) BlockingQueue<?> queue, @Argument(5) Object threads) {
+    public static void exit(
+        @This Object pool, @Argument(4) BlockingQueue<?> queue, @Argument(5) Object threads) {
       Discards.register(pool, queue);
       OneThread.register(pool, queue, threads);
     }

@@ -5,7 +5,6 @@ import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.code.PoolMaker;
 import io.causeline.agent.trace.code.Workers;
 import io.causeline.recorder.BuiltIn;
-import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
