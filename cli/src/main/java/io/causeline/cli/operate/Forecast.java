@@ -1,5 +1,6 @@
 package io.causeline.cli.operate;
 
+import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
 import io.causeline.monitor.MonitorConfig;
@@ -89,7 +90,7 @@ record Forecast(
         log,
         state,
         reports,
-        archive + log + state + reports,
+        DiskRoom.diskToHold(archive + log + state + reports),
         Math.round(slices * scale / monitors * HEAP_BYTES_PER_SLICE),
         (int) Math.max(1, Math.ceil(2 * cores / Math.max(1, monitors - 2))));
   }

@@ -71,7 +71,7 @@ public final class SizeCommand implements Callable<Integer> {
     table.row("log", size(it.logBytes()), "--log-size, for 10 minutes");
     table.row("state", size(it.stateBytes()), "with checkpoints, if it grows no more");
     table.row("reports", size(it.reportBytes()), "at the present rate");
-    table.row("disk", size(it.diskBytes()), "in all");
+    table.row("disk", size(it.diskBytes()), "in all, with the reserve that must stay free");
     table.row("heap", size(it.archiveHeapBytes()), "at least, to index that archive");
     table.row(
         "cores", it.cores(), it.monitors() > 2 ? "half idle with two monitors down" : "half idle");

@@ -37,6 +37,9 @@ class ForecastTest {
     assertThat(SizeCommand.describe(light))
         .containsPattern("log +16m")
         .containsPattern("state +16m");
+    assertThat(light.diskBytes())
+        .as("an archive stores nothing with less than 320 MB free")
+        .isEqualTo(light.archiveBytes() + light.logBytes() + light.stateBytes() + (320L << 20));
   }
 
   @ParameterizedTest

@@ -67,6 +67,12 @@ public final class DiskRoom {
     return 2 * bytesToLeave(dir);
   }
 
+  /** The size of a disk that holds so many bytes without the archive's giving way. */
+  public static long diskToHold(long bytes) {
+    long most = bytes + 2 * (RESERVE_BYTES_MAX + 4 * RECOVERY_BYTES);
+    return bytes + 2 * (reserveOf(most) + 4 * RECOVERY_BYTES);
+  }
+
   /** The free space that a monitor's other files must leave, for reports to be stored. */
   public static long bytesToLeave(Path dir) {
     return reserveBytes(dir) + 4 * RECOVERY_BYTES;
@@ -173,7 +179,11 @@ public final class DiskRoom {
   }
 
   private static long reserveBytes(Path dir) {
-    long share = dir.toFile().getTotalSpace() / RESERVE_SHARE_DIVISOR;
+    return reserveOf(dir.toFile().getTotalSpace());
+  }
+
+  private static long reserveOf(long diskBytes) {
+    long share = diskBytes / RESERVE_SHARE_DIVISOR;
     return Math.max(RESERVE_BYTES_MIN, Math.min(RESERVE_BYTES_MAX, share));
   }
 
