@@ -2,6 +2,9 @@ package io.causeline.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.api.SetFile;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
@@ -35,6 +38,8 @@ final class Operators {
   private static final String LINK = "link";
   private static final String MARK = "mark";
   private static final String FLEET = "fleet";
+  private static final String HOOK = "hook";
+  private static final String URL = "https://chat.example/secret";
 
   private final Random random;
   private final String group;
@@ -64,6 +69,8 @@ final class Operators {
     SETS.forEach(set -> apply(ledger, set, newText(set.equals("payments"))));
     report(ledger);
     group = ledger.archive().groups().get(0).id();
+    changeSetting(HOOK, ledger);
+    changeSetting(MARK, ledger);
   }
 
   /** Each call also stores a report and a gap. */
@@ -71,12 +78,13 @@ final class Operators {
     report(ledger);
     for (int i = 0; i < changes; i++) {
       String set = SETS.get(random.nextInt(SETS.size()));
-      switch (random.nextInt(10)) {
+      switch (random.nextInt(13)) {
         case 0, 1 -> apply(ledger, set, newText(valueOf(set, ledger).contains(MOVING)));
         case 2 -> apply(ledger, set, valueOf(set, ledger));
         case 3, 4 -> moveRuleTo(set, ledger);
         case 5, 6 -> revoke(ledger, set);
-        case 7 -> changeSetting(MARK, ledger);
+        case 7, 10 -> changeSetting(MARK, ledger);
+        case 11, 12 -> changeSetting(HOOK, ledger);
         case 8 -> changeSetting(LINK, ledger);
         default -> changeSetting(FLEET, ledger);
       }
@@ -176,6 +184,9 @@ final class Operators {
     return switch (topic) {
       case LINK -> brief.equals("links set logs " + value);
       case MARK -> brief.startsWith(value.isEmpty() ? "groups reopen" : "groups mute");
+      case HOOK ->
+          brief.startsWith(value.isEmpty() ? "webhooks remove" : "webhooks add")
+              && (value.isEmpty() || value.endsWith("#values") == brief.endsWith("with values"));
       case FLEET -> brief.equals(value + " fleet");
       default -> topic.equals(change.made().set()) && value.equals(change.text());
     };
@@ -185,20 +196,33 @@ final class Operators {
     ledger.latestChange();
     return switch (topic) {
       case LINK -> ledger.archive().links().getOrDefault("logs", "");
-      case MARK -> ledger.archive().groups().get(0).mark() == null ? "" : "muted";
+      case MARK -> lengthOf(ledger.archive().groups().get(0).mark());
+      case HOOK -> ledger.view().webhooks().stream().map(StoredWebhook::url).findAny().orElse("");
       case FLEET -> ledger.view().fleetOff() ? "off" : "on";
       default -> ledger.view().rules().textOf(topic);
     };
   }
 
+  private static String lengthOf(@Nullable GroupMark mute) {
+    return mute == null ? "" : "" + Duration.between(mute.since(), Objects.requireNonNull(mute.until()));
+  }
+
   private void changeSetting(String topic, Ledger ledger) {
     String old = valueOf(topic, ledger);
+    boolean takesAway = !old.isEmpty() && random.nextBoolean();
     Changes changes = changes(ledger);
     switch (topic) {
+      case HOOK -> {
+        String url = old.equals(URL) || random.nextBoolean() ? URL + "#values" : URL;
+        (takesAway
+                ? changes.removeWebhook(ledger.view().webhooks().get(0).id())
+                : changes.addWebhook(StoredWebhook.withNewId(url, null)))
+            .join();
+      }
       case LINK -> changes.setLink("logs", "https://logs.example/" + number).join();
       case FLEET -> changes.switchFleet(old.equals("off")).join();
       default ->
-          changes.markGroup(group, old.isEmpty() ? GroupMark.State.MUTED : null, 0, "").join();
+          changes.markGroup(group, takesAway ? null : GroupMark.State.MUTED, 3_600L * number, "").join();
     }
     acknowledged.put(topic, valueOf(topic, ledger));
   }

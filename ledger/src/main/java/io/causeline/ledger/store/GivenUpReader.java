@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Codec;
@@ -159,12 +160,11 @@ public final class GivenUpReader {
   private KeptChange setting(AuditEntry made, Repeats.@Nullable Repeat repeat) {
     String id = idOf(made.at(), made.number());
     Command command = repeat == null ? null : repeat.command();
-    if (command instanceof Command.AddWebhook add) {
+    if (repeat != null && command instanceof Command.AddWebhook add) {
       command =
-          state.webhooks.all().stream()
-              .filter(it -> it.id().equals(add.webhook().id()))
+          Repeats.webhookOf(repeat.topic(), state)
+              .map(it -> new StoredWebhook(it.id(), it.url().split("#", 2)[0] + add.webhook().url(), it.set()))
               .map(Command.AddWebhook::new)
-              .findAny()
               .orElse(null);
     }
     return new KeptChange(

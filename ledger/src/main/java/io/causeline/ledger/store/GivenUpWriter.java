@@ -47,7 +47,7 @@ final class GivenUpWriter {
     given.replaced().forEach(this::settle);
     for (KeptChange kept : given.changes()) {
       String id = kept.change().id();
-      if (Repeats.isInForce(kept, state, writing)) {
+      if (needsNoDecision(kept)) {
         settle(id);
       } else if (!writing.has(Layout.settled(id))) {
         count(writing.has(Layout.GIVEN_UP + id) ? 0 : 1);
@@ -101,8 +101,11 @@ final class GivenUpWriter {
             "%s (%s) can only be repeated by hand, and then discarded"
                 .formatted(kept.change().id(), kept.change().made().action()));
       } else if (kept.command() != null && !Repeats.isInForce(kept, state, writing)) {
-        state.carryOut(
-            new Command.Change(change.basis(), kept.topic(), kept.command(), author), writing);
+        Command command =
+            kept.command() instanceof Command.RemoveWebhook
+                ? new Command.RemoveWebhook(Repeats.webhookOf(kept.topic(), state).orElseThrow().id())
+                : kept.command();
+        state.carryOut(new Command.Change(change.basis(), kept.topic(), command, author), writing);
       }
     }
     showFirst();
@@ -112,10 +115,19 @@ final class GivenUpWriter {
   void settleThoseInForce() {
     if (state.head.givenUp.changes() > 0) {
       waiting(Integer.MAX_VALUE).stream()
-          .filter(kept -> Repeats.isInForce(kept, state, writing))
+          .filter(this::needsNoDecision)
           .forEach(kept -> settle(kept.change().id()));
       showFirst();
     }
+  }
+
+  /** It is in force, and stays so if a person applies all that waits. */
+  private boolean needsNoDecision(KeptChange kept) {
+    return Repeats.isInForce(kept, state, writing)
+        && waiting(Integer.MAX_VALUE).stream()
+            .filter(it -> it.topic().equals(kept.topic()))
+            .filter(it -> it.change().id().compareTo(kept.change().id()) < 0)
+            .allMatch(it -> Repeats.isInForce(it, state, writing));
   }
 
   private void install(SetEdit edit, Function<String, Author> authorOf) {

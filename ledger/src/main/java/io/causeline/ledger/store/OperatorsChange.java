@@ -36,6 +36,7 @@ final class OperatorsChange {
     boolean isSameText =
         change.command() instanceof Command.EditSet wish
             && wish.edit().text().equals(state.rules.current().textOf(wish.edit().set()));
+    WebhookList webhooks = state.webhooks;
     long value = effect.getAsLong();
     if (!isSameText) {
       boolean hasOwnNote = author.note() == null && change.command() instanceof Command.MarkGroup;
@@ -48,7 +49,7 @@ final class OperatorsChange {
         SetHistory.sign(writing, wish.edit().set(), wish.edit().reads(), author);
       }
       if (OldEntries.keepsRepeats(state.head.entryFormat)) {
-        Repeats.keep(change.command(), state, writing);
+        Repeats.keep(change.command(), webhooks, state, writing);
         new GivenUpWriter(state, writing).settleThoseInForce();
       }
     }

@@ -1,5 +1,9 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Codec;
+import java.util.Optional;
+import java.time.Instant;
+import java.time.Duration;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.disk.Database;
@@ -16,16 +20,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Repeats {
   /**
-   * @param command null for an edit, whose text is in the set's history. A webhook's lacks its URL,
-   *     which must not outlast it
+   * @param command null for an edit, whose text is in the set's history. A webhook's has only its URL's fragment,
+   *     since the rest must not outlast it
    */
   record Repeat(String topic, @Nullable Command command) {}
 
   private Repeats() {}
 
   /** Call it once the change is made, and is the latest in the record. */
-  static void keep(Command command, State state, Database.Writing writing) {
-    Repeat repeat = of(command, state);
+  static void keep(Command command, WebhookList before, State state, Database.Writing writing) {
+    Repeat repeat = of(command, before, state);
     if (repeat != null) {
       writing.put(Layout.repeatOf(state.head.auditEntries), repeat);
     }
@@ -34,11 +38,20 @@ final class Repeats {
     }
   }
 
+  /** The one with this topic. Two histories may know it by different ids. */
+  static Optional<StoredWebhook> webhookOf(String topic, State state) {
+    return state.webhooks.all().stream().filter(it -> topicOf(it).equals(topic)).findAny();
+  }
+
+  private static String topicOf(StoredWebhook webhook) {
+    return "webhook " + Codec.digest(Codec.write(webhook.subject()));
+  }
+
   static String topicOfSet(String set) {
     return "set " + set;
   }
 
-  private static @Nullable Repeat of(Command command, State state) {
+  private static @Nullable Repeat of(Command command, WebhookList before, State state) {
     if (command instanceof Command.EditSet wish) {
       return new Repeat(topicOfSet(wish.edit().set()), null);
     } else if (command instanceof Command.SwitchRule wish) {
@@ -54,15 +67,12 @@ final class Repeats {
     } else if (command instanceof Command.Retain) {
       return new Repeat("retention", command);
     } else if (command instanceof Command.RemoveWebhook remove) {
-      return new Repeat("webhook " + remove.id(), command);
+      StoredWebhook removed = before.all().stream().filter(it -> it.id().equals(remove.id())).findAny().orElseThrow();
+      return new Repeat(topicOf(removed), command);
     } else if (command instanceof Command.AddWebhook add) {
-      StoredWebhook added =
-          state.webhooks.all().stream()
-              .filter(add.webhook()::hasSetAndUrlOf)
-              .findAny()
-              .orElseThrow();
-      var bare = new StoredWebhook(added.id(), "", added.set());
-      return new Repeat("webhook " + added.id(), new Command.AddWebhook(bare));
+      StoredWebhook added = add.webhook();
+      var bare = new StoredWebhook(added.id(), added.url().replaceFirst("[^#]*", ""), added.set());
+      return new Repeat(topicOf(added), new Command.AddWebhook(bare));
     } else if (command instanceof Command.DeleteReports || command instanceof Command.Revoke) {
       // None of these takes the place of another.
       return new Repeat("at " + state.head.time + " " + state.head.auditEntries, command);
@@ -90,16 +100,25 @@ final class Repeats {
           group == null ? null : GroupMarks.of(group.rule(), stored).shown(group, () -> head.time);
       return mark == null
           ? group != null && wish.state() == null
-          : wish.state() == mark.state() && (wish.seconds() == 0) == (mark.until() == null);
+          : isAsWished(mark, wish, kept.change().made().at());
     } else if (command instanceof Command.SetLink link) {
       return link.url().equals(StoredLinks.read(stored).getOrDefault(link.name(), ""));
     } else if (command instanceof Command.Retain retain) {
       return retain.retention().equals(head.retention);
-    } else if (command instanceof Command.RemoveWebhook remove) {
-      return state.webhooks.all().stream().noneMatch(it -> it.id().equals(remove.id()));
+    } else if (command instanceof Command.RemoveWebhook) {
+      return webhookOf(kept.topic(), state).isEmpty();
     } else if (command instanceof Command.AddWebhook add) {
-      return state.webhooks.all().stream().anyMatch(add.webhook()::hasSetAndUrlOf);
+      return webhookOf(kept.topic(), state).filter(it -> it.url().equals(add.webhook().url())).isPresent();
     }
     return false;
+  }
+
+  /** An older mark ends, or counts a bug's returns, from another time. */
+  private static boolean isAsWished(GroupMark mark, Command.MarkGroup wish, Instant wishedAt) {
+    long seconds = mark.until() == null ? 0 : Duration.between(mark.since(), mark.until()).toSeconds();
+    boolean isTimeless = wish.state() == GroupMark.State.MUTED && seconds == 0;
+    return wish.state() == mark.state()
+        && (wish.state() != GroupMark.State.MUTED || wish.seconds() == seconds)
+        && (mark.since().isAfter(wishedAt) || (isTimeless && wish.note().equals(mark.note())));
   }
 }
