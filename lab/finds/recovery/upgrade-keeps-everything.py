@@ -24,7 +24,7 @@ from harness.script import CONTROL, FINDS, give_up, say, wait_for
 from harness.setups.upkeep import PAID, App, Rig
 
 MEGABYTES = int(os.environ.get("MB", "400"))
-LEFT_BY_AN_ARCHIVE = 325  # Megabytes, on any disk of up to 1.9 GB, and a tenth of the rest.
+LEFT_BY_AN_ARCHIVE = 325  # Megabytes, on any disk of up to 1.9 GB. A larger one leaves more.
 OPEN_SECONDS = 60
 HOARD = "show a, b, c, d\n" + "".join(
     f"rule spill-{it} {{ never Carrier sends Spill }}\n" for it in range(8)
@@ -149,7 +149,7 @@ with Rig() as rig, small_disks(2 * MEGABYTES + 1600, *map(rig.data, range(3))):
         ),
         "stories are lost": all(map(has_story, known)),
         "violations lack their reports": min(shares) >= 0.99,
-        "a verdict is wrong": not any(rig.check(it)["false"] for it in (shop, job, later)),
+        "a report is false": all(key % 4 == 0 for key in reports_of("paid")),
     }
     say("archives:", megabytes("archive/*"))
     rig.show_gaps()
