@@ -2,9 +2,6 @@ package io.causeline.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.causeline.ledger.StoredWebhook;
 import io.causeline.api.SetFile;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
@@ -15,6 +12,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Revocation;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -26,9 +24,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Makes random changes on both sides of a recovery, and knows what must come of each. */
 final class Operators {
@@ -204,7 +204,9 @@ final class Operators {
   }
 
   private static String lengthOf(@Nullable GroupMark mute) {
-    return mute == null ? "" : "" + Duration.between(mute.since(), Objects.requireNonNull(mute.until()));
+    return mute == null
+        ? ""
+        : "" + Duration.between(mute.since(), Objects.requireNonNull(mute.until()));
   }
 
   private void changeSetting(String topic, Ledger ledger) {
@@ -222,7 +224,9 @@ final class Operators {
       case LINK -> changes.setLink("logs", "https://logs.example/" + number).join();
       case FLEET -> changes.switchFleet(old.equals("off")).join();
       default ->
-          changes.markGroup(group, takesAway ? null : GroupMark.State.MUTED, 3_600L * number, "").join();
+          changes
+              .markGroup(group, takesAway ? null : GroupMark.State.MUTED, 3_600L * number, "")
+              .join();
     }
     acknowledged.put(topic, valueOf(topic, ledger));
   }

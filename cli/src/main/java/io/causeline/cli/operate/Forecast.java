@@ -1,8 +1,8 @@
 package io.causeline.cli.operate;
 
-import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
+import io.causeline.ledger.disk.DiskRoom;
 import io.causeline.monitor.MonitorConfig;
 import java.time.Duration;
 import java.time.Instant;

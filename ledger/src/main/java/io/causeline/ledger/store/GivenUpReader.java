@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Codec;
@@ -8,6 +7,7 @@ import io.causeline.ledger.GivenUpChange;
 import io.causeline.ledger.Revocation;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.KeptChange;
@@ -163,7 +163,10 @@ public final class GivenUpReader {
     if (repeat != null && command instanceof Command.AddWebhook add) {
       command =
           Repeats.webhookOf(repeat.topic(), state)
-              .map(it -> new StoredWebhook(it.id(), it.url().split("#", 2)[0] + add.webhook().url(), it.set()))
+              .map(
+                  it ->
+                      new StoredWebhook(
+                          it.id(), it.url().split("#", 2)[0] + add.webhook().url(), it.set()))
               .map(Command.AddWebhook::new)
               .orElse(null);
     }

@@ -103,7 +103,8 @@ final class GivenUpWriter {
       } else if (kept.command() != null && !Repeats.isInForce(kept, state, writing)) {
         Command command =
             kept.command() instanceof Command.RemoveWebhook
-                ? new Command.RemoveWebhook(Repeats.webhookOf(kept.topic(), state).orElseThrow().id())
+                ? new Command.RemoveWebhook(
+                    Repeats.webhookOf(kept.topic(), state).orElseThrow().id())
                 : kept.command();
         state.carryOut(new Command.Change(change.basis(), kept.topic(), command, author), writing);
       }

@@ -1,9 +1,6 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.Codec;
-import java.util.Optional;
-import java.time.Instant;
-import java.time.Duration;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.disk.Database;
@@ -11,7 +8,10 @@ import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.KeptChange;
 import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.layout.Layout.StoredGroup;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Repeats {
   /**
-   * @param command null for an edit, whose text is in the set's history. A webhook's has only its URL's fragment,
-   *     since the rest must not outlast it
+   * @param command null for an edit, whose text is in the set's history. A webhook's has only its
+   *     URL's fragment, since the rest must not outlast it
    */
   record Repeat(String topic, @Nullable Command command) {}
 
@@ -67,7 +67,8 @@ final class Repeats {
     } else if (command instanceof Command.Retain) {
       return new Repeat("retention", command);
     } else if (command instanceof Command.RemoveWebhook remove) {
-      StoredWebhook removed = before.all().stream().filter(it -> it.id().equals(remove.id())).findAny().orElseThrow();
+      StoredWebhook removed =
+          before.all().stream().filter(it -> it.id().equals(remove.id())).findAny().orElseThrow();
       return new Repeat(topicOf(removed), command);
     } else if (command instanceof Command.AddWebhook add) {
       StoredWebhook added = add.webhook();
@@ -108,14 +109,17 @@ final class Repeats {
     } else if (command instanceof Command.RemoveWebhook) {
       return webhookOf(kept.topic(), state).isEmpty();
     } else if (command instanceof Command.AddWebhook add) {
-      return webhookOf(kept.topic(), state).filter(it -> it.url().equals(add.webhook().url())).isPresent();
+      return webhookOf(kept.topic(), state)
+          .filter(it -> it.url().equals(add.webhook().url()))
+          .isPresent();
     }
     return false;
   }
 
   /** An older mark ends, or counts a bug's returns, from another time. */
   private static boolean isAsWished(GroupMark mark, Command.MarkGroup wish, Instant wishedAt) {
-    long seconds = mark.until() == null ? 0 : Duration.between(mark.since(), mark.until()).toSeconds();
+    long seconds =
+        mark.until() == null ? 0 : Duration.between(mark.since(), mark.until()).toSeconds();
     boolean isTimeless = wish.state() == GroupMark.State.MUTED && seconds == 0;
     return wish.state() == mark.state()
         && (wish.state() != GroupMark.State.MUTED || wish.seconds() == seconds)
