@@ -9,7 +9,11 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
+import io.causeline.report.Gap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Queue;
+import java.util.stream.Stream;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +22,14 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
  * What one leader has still to post to one receiver. Cursors in the ledger stay behind all of it,
- * so the next leader repeats and never skips. Gaps have their own, since some are held back.
+ * so the next leader repeats and never skips. Gaps have their own, since they go
+ * before everything else, and some are held back.
  */
 final class Backlog {
   private static final int PAGE = 100;
@@ -53,8 +60,12 @@ final class Backlog {
   private final String gapCursor;
   private final LastingGaps lasting = new LastingGaps();
   private final List<News> waiting = new ArrayList<>();
-  private final long reportsPosted;
+
+  /** The gaps for which the next call has no room. */
+  private final Queue<News> furtherGaps = new ArrayDeque<>();
+
   private long read;
+  private long gapsRead;
   private long givenUp;
 
   Backlog(Ledger ledger, String cursor, Audience audience) {
@@ -66,15 +77,14 @@ final class Backlog {
     View view = ledger.view();
     lineage = Feed.lineageOf(view);
     Map<String, Long> cursors = view.cursors();
-    reportsPosted =
+    read =
         Math.min(
             cursors.getOrDefault(reportCursor, 0L),
             cursors.getOrDefault(cursor + ASIDE, Long.MAX_VALUE));
-    long gapsPosted =
+    gapsRead =
         Math.min(
-            cursors.getOrDefault(gapCursor, Long.MAX_VALUE),
+            cursors.getOrDefault(gapCursor, read),
             cursors.getOrDefault(cursor + GAPS_ASIDE, Long.MAX_VALUE));
-    read = Math.min(gapsPosted, reportsPosted);
     givenUp = cursors.getOrDefault(cursor + GIVEN_UP, 0L);
   }
 
@@ -86,6 +96,12 @@ final class Backlog {
         + view.cursors().getOrDefault(cursor + GIVEN_UP, 0L);
   }
 
+  /** A position up to which the receiver with this cursor has had each gap that opened. */
+  static long openGapsPosted(View view, String cursor) {
+    return Math.max(
+        view.cursors().getOrDefault(cursor, 0L), view.cursors().getOrDefault(cursor + GAPS, 0L));
+  }
+
   void countGivenUp() {
     givenUp++;
   }
@@ -95,17 +111,32 @@ final class Backlog {
     return !lineage.equals(Feed.lineageOf(ledger.view()));
   }
 
-  /** The next things to post, at most {@code limit}. They stay here until they are removed. */
-  List<News> next(int limit, long nanos) throws InterruptedException {
-    if (waiting.isEmpty()) {
-      readFeed(nanos);
-      waiting.addAll(lasting.due(nanos));
+  /**
+   * The next things to post, at most {@code limit}. They stay here until they are removed.
+   *
+   * @param keepsFirst whether the first is being tried again, so that no gap may pass it
+   */
+  List<News> next(int limit, boolean keepsFirst, long nanos) {
+    if (waiting.stream().allMatch(Backlog::isGap)) {
+      readAllButGaps();
     }
-    int count = 0;
-    for (int gaps = 0; count < Math.min(limit, waiting.size()) && gaps < GAPS_PER_CALL; count++) {
-      gaps += waiting.get(count) instanceof News.OfGap ? 1 : 0;
+    if (waiting.stream().noneMatch(Backlog::isGap)) {
+      waiting.addAll(keepsFirst && !waiting.isEmpty() ? 1 : 0, nextGaps(nanos));
     }
-    return List.copyOf(waiting.subList(0, count));
+    return List.copyOf(waiting.subList(0, Math.min(limit, waiting.size())));
+  }
+
+  private List<News> nextGaps(long nanos) {
+    if (furtherGaps.isEmpty()) {
+      readGaps(nanos);
+      furtherGaps.addAll(lasting.due(nanos));
+    }
+    int count = Math.min(GAPS_PER_CALL, furtherGaps.size());
+    return Stream.generate(furtherGaps::remove).limit(count).toList();
+  }
+
+  private static boolean isGap(News item) {
+    return item instanceof News.OfGap;
   }
 
   void remove(int count) {
@@ -123,8 +154,10 @@ final class Backlog {
   }
 
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
-    long reports = before(waiting.stream().mapToLong(News::position), read);
-    long gaps = before(lasting.heldPositions(), reports);
+    Stream<News> unposted = Stream.concat(waiting.stream().filter(Backlog::isGap), furtherGaps.stream());
+    long gapsInTurn = before(unposted.mapToLong(News::position), gapsRead);
+    long reports = before(waiting.stream().mapToLong(News::position), Math.min(read, gapsInTurn));
+    long gaps = before(lasting.heldPositions(), gapsInTurn);
     // The count goes first, so that no crash leaves a thing passed and uncounted.
     if (givenUp > 0) {
       advance(reportCursor + GIVEN_UP, givenUp);
@@ -137,18 +170,38 @@ final class Backlog {
     advance(reportCursor, reports);
   }
 
-  private void readFeed(long nanos) throws InterruptedException {
-    if (read >= ledger.view().sequence()) {
-      return;
+  private void readAllButGaps() {
+    var kinds = EnumSet.complementOf(EnumSet.of(StoredFindings.Written.Kind.GAP));
+    read = readAfter(read, feed -> feed.giving(kinds).changes(PAGE), waiting::add);
+  }
+
+  private void readGaps(long nanos) {
+    gapsRead =
+        readAfter(
+            gapsRead,
+            feed -> feed.briefGaps(PAGE),
+            news -> {
+              if (lasting.admit((News.OfGap) news, nanos)) {
+                furtherGaps.add(news);
+              }
+            });
+  }
+
+  /** Returns how far it has come. If it fails, it has passed nothing on. */
+  private long readAfter(long position, Function<Feed, Page> nextPage, Consumer<News> wanted) {
+    if (position >= ledger.view().sequence()) {
+      return position;
     }
-    Feed feed = feedAfter(read, ledger.archive());
-    for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
-      Page page = feed.changes(PAGE);
+    Feed feed = feedAfter(position, ledger.archive());
+    List<News> found = new ArrayList<>();
+    for (int pages = 0; pages < PAGES_AT_ONCE && feed.position() < ledger.view().sequence(); pages++) {
+      Page page = nextPage.apply(feed);
       // Read after the page, so that it knows every rule that the page names.
       StoredRules rules = ledger.view().rules();
-      page.changes().stream().filter(it -> isWanted(it, rules)).forEach(it -> add(it, nanos));
-      read = page.next();
+      page.changes().stream().filter(it -> isWanted(it, rules)).forEach(it -> found.add(newsOf(it)));
     }
+    found.forEach(wanted);
+    return feed.position();
   }
 
   private boolean isWanted(Change change, StoredRules rules) {
@@ -163,16 +216,7 @@ final class Backlog {
     } else if (change.cleared() != null) {
       return audience.wantsSuspect(change.cleared().rule(), change.cleared().settledAt(), rules);
     }
-    return audience.wantsGap(Objects.requireNonNull(change.gap()), rules);
-  }
-
-  private void add(Change change, long nanos) {
-    News news = newsOf(change);
-    if (news instanceof News.OfGap gap
-        ? lasting.admit(gap, nanos)
-        : change.position() > reportsPosted) {
-      waiting.add(news);
-    }
+    return audience.wantsGap(gapOf(change), rules);
   }
 
   private static News newsOf(Change change) {
@@ -185,7 +229,11 @@ final class Backlog {
     } else if (change.confirmed() != null) {
       return new News.OfConfirmed(change.position(), change.confirmed().suspect().id());
     }
-    return News.OfGap.of(change.position(), Objects.requireNonNull(change.gap()));
+    return News.OfGap.of(change.position(), gapOf(change));
+  }
+
+  private static Gap gapOf(Change change) {
+    return change.brief() != null ? change.brief().gap() : Objects.requireNonNull(change.gap());
   }
 
   /**

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Posts the overdue gap to one receiver out of turn, if the {@link Webhook} has not done so in
- * time: there is no leader, the ledger stands still, or many reports are ahead of it. It tries each
+ * time: there is no leader, the ledger stands still, or a call takes long. It tries each
  * part once, since the webhook still owes it. Every monitor runs this ten times a second.
  */
 final class OverdueCalls implements Runnable {
@@ -80,7 +80,7 @@ final class OverdueCalls implements Runnable {
     shownAt.keySet().retainAll(shown);
     done.retainAll(shown);
     View view = backend.ledger().view();
-    List<Gap> owed = backend.overdueGaps(view.cursors().getOrDefault(receiver.cursor(), 0L));
+    List<Gap> owed = backend.overdueGaps(Backlog.openGapsPosted(view, receiver.cursor()));
     long now = nanos.getAsLong();
     if (!shownAt.keySet().containsAll(shown)) {
       shown.forEach(id -> shownAt.putIfAbsent(id, now));

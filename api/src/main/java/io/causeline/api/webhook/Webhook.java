@@ -140,7 +140,7 @@ final class Webhook implements Runnable {
 
   private void deliver(Backlog from, Refused lists)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    List<News> news = from.next(limit, nanos.getAsLong());
+    List<News> news = from.next(limit, isTakenBack || refusals > 0, nanos.getAsLong());
     boolean noticed = justNoticed;
     justNoticed = false;
     boolean takesTurn = news.isEmpty() || (!failing && justPosted);

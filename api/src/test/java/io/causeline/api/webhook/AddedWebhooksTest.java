@@ -225,6 +225,6 @@ class AddedWebhooksTest {
   private List<String> owedTo(String set) throws InterruptedException {
     var receiver = new Receiver(new StoredWebhook("a1", url, set));
     return new Backlog(ledger, receiver.cursor(), receiver.audience())
-        .next(99, 0).stream().map(News::id).toList();
+        .next(99, false, 0).stream().map(News::id).toList();
   }
 }

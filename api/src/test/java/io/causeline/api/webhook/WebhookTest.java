@@ -31,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -167,6 +168,40 @@ class WebhookTest {
       assertThat(group.link()).matches("http://127.0.0.1:\\d+/#/reports/" + group.ids().get(0));
       assertThat(taken.get(0).text()).contains(group.link());
     }
+  }
+
+  @ParameterizedTest(name = "another leader takes over: {0}")
+  @ValueSource(booleans = {true, false})
+  void aGapPassesTheReportsThatWait(boolean takeover) {
+    status = body -> body.length() > 3_000 ? 413 : 204;
+    List<Report> reports = Samples.reports(takeover ? 61_000 : 63_000, 1_500, "flood");
+    monitor.store(reports);
+    run(15);
+    String id = "passes-" + takeover;
+    monitor.store(List.of(), Samples.gap(id, false, List.of("r")));
+    run(5);
+    assertThat(ids()).hasSizeLessThan(1_000);
+    assertThat(taken).flatMap(Notification::gaps).extracting(Gap::id).containsExactly(id);
+
+    webhook = takeover ? newLeader("") : webhook;
+    run(300);
+    assertThat(ids()).isEqualTo(reports.stream().map(Report::id).toList());
+    assertThat(taken).flatMap(Notification::gaps).hasSize(1);
+  }
+
+  @Test
+  void aFloodOfGapsKeepsNoReportWaiting() {
+    monitor.store(
+        List.of(),
+        IntStream.range(0, 3 * Backlog.GAPS_PER_CALL)
+            .mapToObj(at -> Samples.gap("many-" + at, false, List.of("rule-" + at)))
+            .toArray(Gap[]::new));
+    monitor.store(Samples.reports(65_000, 1, "beside-gaps"));
+    run(1);
+    assertThat(ids()).containsExactly(Samples.id(65_000));
+
+    run(2);
+    assertThat(taken).extracting(it -> it.gaps().size()).hasSize(3).containsOnly(Backlog.GAPS_PER_CALL);
   }
 
   @Test

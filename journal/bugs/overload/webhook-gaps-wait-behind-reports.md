@@ -1,0 +1,16 @@
+# A webhook's gaps waited behind its reports
+
+**Found by** reading the code for the same mistake as in [the feed](gaps-wait-behind-reports.md).
+
+**How it showed.** A receiver that takes small bodies gets one call a second. With 1,500 reports waiting, a new gap was posted only after all of them. Only the overdue gap had a way past.
+
+**Cause.** `Backlog` read the feed once, in order, into one queue.
+
+**Fix.** Gaps are read by their own index, without keys and suspects, from their own cursor, and go to the front of the next call. At most 400 do, so that a flood of gaps leaves room for reports.
+The cursor for gaps may now be ahead of that for reports, so a new leader posts no gap again, and does not start with old ones.
+
+A gap passes no item that is being tried again after a refusal. Each call that is taken ends that trial, so a gap every few seconds would have kept a bad report at the front for good.
+
+**Test.** `WebhookTest.aGapPassesTheReportsThatWait`, and `aFloodOfGapsKeepsNoReportWaiting`.
+
+**Cost.** Gaps and reports no longer come in the feed's order. A gap still waits for the call that is under way, and for a receiver that fails.
