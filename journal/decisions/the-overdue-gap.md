@@ -38,6 +38,6 @@ The gap closes under 8 s, and keeps the time whose answers took over 10 s. Reade
 
 - The property test has a stand-in for this gap wherever waits can add up, also in its strict mode, and with late nodes. So there it demands a report or a gap in time.
   That a node 8 s late costs no gap is demanded by the simulation's `LateNodesTest`.
-- What an outage has made late gets 8.5 s from its end, as before.
+- What an outage has made late got 8.5 s from its end. [That has ended](gaps-after-an-outage.md).
 - [Coverage](coverage-is-the-fact.md) has since brought it to webhooks and the list of gaps, and kept it on record through an outage.
 - A lag that hovers around 8.5 s opens it again and again, as parts of one incident.

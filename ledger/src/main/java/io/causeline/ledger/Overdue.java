@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -29,10 +30,13 @@ import java.util.stream.IntStream;
  * @param position where the last of them lies in the feed, or lay before it was changed
  * @param incident that of the latest parts; empty before the first, and after a silence
  * @param closedAt when those closed; 0 before the first
+ * @param outageEnd if an outage has opened them, its end, or {@code Long.MAX_VALUE} until that is
+ *     known; else 0. A further outage does not move it
  */
 public record Overdue(
-    Map<Integer, Long> reaches, List<Gap> parts, long position, String incident, long closedAt) {
-  public static final Overdue NONE = new Overdue(Map.of(), List.of(), 0, "", 0);
+    Map<Integer, Long> reaches, List<Gap> parts, long position, String incident, long closedAt,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long outageEnd) {
+  public static final Overdue NONE = new Overdue(Map.of(), List.of(), 0, "", 0, 0);
 
   /** The age of {@code checkedThrough} at which the gap opens. */
   public static final long OPENS_MICROS = 8_500_000;
@@ -63,6 +67,11 @@ public record Overdue(
   @JsonIgnore
   public boolean isOpen() {
     return !parts.isEmpty();
+  }
+
+  /** The same, as opened by an outage with this end, or by none if that is 0. */
+  public Overdue afterOutage(long end) {
+    return new Overdue(reaches, parts, position, incident, closedAt, end);
   }
 
   /**

@@ -16,6 +16,7 @@ import io.causeline.monitor.leader.WholeCopies;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.Listening;
+import io.causeline.monitor.peer.MajorityWord;
 import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
@@ -82,6 +83,7 @@ public final class Exchange {
   private boolean storing;
   private volatile MonitorState standing = MonitorState.STARTING;
   private volatile Listening listening = Listening.NEVER;
+  private volatile MajorityWord word = MajorityWord.NONE;
   private volatile Map<Integer, String> agents = Map.of();
 
   Exchange(Stages stages, Machine machine) {
@@ -117,6 +119,18 @@ public final class Exchange {
   /** Any thread may ask. */
   long listeningSince() {
     return listening.sinceAsOf(clock.now());
+  }
+
+  /** Any thread may ask. */
+  MajorityWord word() {
+    return word;
+  }
+
+  private void noteWord() {
+    long checked = around.ledger().view().overallCheckedThrough();
+    if (clock.known() && checked > 0) {
+      word = word.with(peers.majoritySpokeAt(clock.now()), checked);
+    }
   }
 
   Heartbeat.Details details() {
@@ -203,6 +217,7 @@ public final class Exchange {
       long now = clock.now();
       listening = listening.with(new Listening(now, now));
     }
+    noteWord();
     lead(view, live, leads && view.health().ready() && clock.known());
     resignation.tick(leads, peers.inTouchFor(0), peers.justPaused(), machine.monotonic());
     sendHeartbeats(view);
@@ -258,6 +273,9 @@ public final class Exchange {
     slowestEcho = Math.max(slowestEcho, echoes ? machine.monotonic() - times.echo() : 0);
     clock.hear(peer, times, echoes, peer.equals(around.ledger().view().health().leader()));
     listening = listening.with(heartbeat.listening());
+    if (!peers.inTouchFor(Timing.QUICK_RETRY)) {
+      noteWord();
+    }
     heartbeat.marks().forEach(stages.marks::merge);
   }
 

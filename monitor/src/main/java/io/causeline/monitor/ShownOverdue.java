@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Overdue;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.MajorityWord;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.report.Gap;
@@ -21,29 +22,30 @@ import java.util.Map;
 public record ShownOverdue(
     List<Gap> stored, long position, List<Gap> unstored, long checkedThrough) {
 
-  /** Any thread may ask. {@code listeningSince} is the end of the last outage. */
-  static ShownOverdue of(Surroundings around, View view, long listeningSince) {
+  /** Any thread may ask. */
+  static ShownOverdue of(Surroundings around, View view, long listeningSince, MajorityWord word) {
     Peers peers = around.peers();
-    long now = around.clock().now();
+    long clock = around.clock().now();
+    // One that is out of touch may only be cut off, so it goes by what a majority has just said.
+    long now = peers.inTouchFor(Timing.QUICK_RETRY) ? clock : Math.min(clock, word.through());
     // A view that only trails the others' says nothing of how late checking is.
-    long checked = view.overallCheckedThrough();
-    for (Peers.Peer peer : peers.live()) {
-      checked = Math.max(checked, peer.latest().checkedThrough());
-    }
+    long checked = Math.max(view.overallCheckedThrough(), peers.checkedThrough());
+    long outageEnd = word.since() == 0 ? listeningSince : Math.min(listeningSince, word.since());
     Overdue overdue = view.overdue();
     boolean isDue =
         view.clusterId() != 0
             && view.lineageId() == peers.lineage()
             && around.clock().known()
-            && peers.inTouchFor(Timing.QUICK_RETRY)
-            && now - Math.max(checked, overdue.isOpen() ? 0 : listeningSince)
-                >= Overdue.SHOWN_MICROS;
+            && clock - now <= Timing.MONITOR_SILENT
+            && now - Math.max(checked, overdue.isOpen() ? 0 : outageEnd) >= Overdue.SHOWN_MICROS;
     if (!isDue) {
       return new ShownOverdue(List.of(), 0, List.of(), view.toldThrough());
     }
     List<Gap> unstored = overdue.partsToShow(view, now);
     // With no gap to stand on, a node may have joined of which this view knows nothing.
-    long told = overdue.isOpen() || !unstored.isEmpty() ? now - Overdue.SHOWN_MICROS : 0;
+    boolean stands = overdue.isOpen() || !unstored.isEmpty();
+    boolean awaitsReplay = now - Math.min(overdue.outageEnd(), outageEnd) < Overdue.SHOWN_MICROS;
+    long told = stands && !awaitsReplay ? now - Overdue.SHOWN_MICROS : 0;
     return new ShownOverdue(
         overdue.parts(), overdue.position(), unstored, Math.max(view.toldThrough(), told));
   }

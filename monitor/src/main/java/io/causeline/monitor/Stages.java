@@ -239,7 +239,7 @@ public final class Stages {
 
   /** Any thread may ask. */
   public ShownOverdue overdue(View view) {
-    ShownOverdue shown = ShownOverdue.of(around, view, listeningSince());
+    ShownOverdue shown = ShownOverdue.of(around, view, listeningSince(), exchange.word());
     shownParts.keep(shown, view, around.ledger());
     return shownParts.orEarlier(shown, view);
   }

@@ -341,10 +341,18 @@ final class Simulation {
       assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
     }
     if (scenario == Scenario.RESTART) {
-      assertThat(world.ledger.gaps.values())
+      // The overdue gap stands during the replay, and must then keep nothing.
+      List<Gap> gaps = world.ledger.gaps.values().stream().filter(it -> !it.isWithdrawn()).toList();
+      assertThat(gaps)
           .as("gaps")
           .hasSize(restarts.size())
           .allMatch(gap -> gap.beforeJoining() && gap.to() != null);
+      long outage =
+          gaps.stream()
+              .mapToLong(gap -> Times.micros(Objects.requireNonNull(gap.to())) - Times.micros(gap.from()))
+              .max()
+              .orElse(0);
+      assertThat(world.oracle.longestWait).as("longest wait").isLessThan(Math.max(PROMISE, outage));
       for (long at : restarts) {
         assertThat(world.oracle.coversUnheardJvm(at)).as("a gap at the restart").isTrue();
       }

@@ -272,6 +272,36 @@ class SingleFaultsTest {
   }
 
   @Test
+  void aShortRestartOfAllWithASlowReplayMakesNoAnswerLate() {
+    world.monitors.forEach(SimMonitor::kill);
+    pass(3 * SECOND);
+    world.monitors.forEach(SimMonitor::start);
+    world.monitors.forEach(it -> it.keysStandStill = true);
+    pass(15 * SECOND);
+    world.monitors.forEach(it -> it.keysStandStill = false);
+    pass(10 * SECOND);
+
+    assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);
+    assertThat(world.ledger.gaps.values()).noneMatch(gap -> gap.to() == null);
+  }
+
+  @Test
+  void monitorsThatRunForATwentiethOfTheTimeStillShowTheOverdueGap() {
+    for (int turn = 0; turn < 12; turn++) {
+      world.monitors.forEach(it -> it.pause(true));
+      pass(1_900 * MILLI);
+      world.monitors.forEach(it -> it.pause(false));
+      pass(100 * MILLI);
+    }
+    pass(15 * SECOND);
+
+    // A gap that falls due while all stand still is shown when they next run.
+    assertThat(world.oracle.longestWait).isLessThan(11 * SECOND);
+    assertThat(world.ledger.gaps.keySet()).containsAll(world.oracle.shownUnstored);
+    assertThat(world.ledger.gaps.values()).noneMatch(gap -> gap.to() == null);
+  }
+
+  @Test
   void aLongElectionIsNoOutage() {
     Objects.requireNonNull(world.ledger.leader()).kill();
     world.ledger.electNoSoonerThan(5 * SECOND);

@@ -14,6 +14,10 @@ public final class OldEntries {
 
   private OldEntries() {}
 
+  public static boolean opensOverdueGapAfterOutage(int entryFormat) {
+    return entryFormat >= 14;
+  }
+
   public static boolean keepsEndsOfWithdrawnGaps(int entryFormat) {
     return entryFormat >= 14;
   }

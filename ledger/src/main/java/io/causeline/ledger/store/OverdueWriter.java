@@ -6,6 +6,7 @@ import io.causeline.ledger.View;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
@@ -36,23 +37,30 @@ final class OverdueWriter {
     long checked = Collections.min(head.checkedThrough);
     long checkedBefore = head.checkedBefore == 0 ? checked : head.checkedBefore;
     head.checkedBefore = checked;
-    // What an outage has made late gets the usual time from its end.
     long listening = entry.listeningSince();
-    if (head.overdue.isOpen() || now - Math.max(checked, listening) >= Overdue.OPENS_MICROS) {
+    long lateFrom = OldEntries.opensOverdueGapAfterOutage(head.entryFormat) ? 0 : listening;
+    boolean wasOpen = head.overdue.isOpen();
+    boolean isOfOutage = now - listening < Overdue.OPENS_MICROS;
+    if (wasOpen || now - Math.max(checked, lateFrom) >= Overdue.OPENS_MICROS) {
       state(head.overdue.partsToState(view.get(), head.checkedThrough, now), head, writing);
-    } else if (now - Math.max(checkedBefore, listening) >= MAYBE_SHOWN_MICROS) {
+    } else if (now - Math.max(checkedBefore, lateFrom) >= MAYBE_SHOWN_MICROS) {
       List<Long> before = Collections.nCopies(Keys.PARTITIONS, checkedBefore);
       state(head.overdue.partsToState(view.get(), before, now), head, writing);
     }
     if (!head.overdue.isOpen()) {
       return;
     }
-    if (now - checkedBefore > PROMISE_MICROS) {
+    // What an outage has made late has its gap at once. But it gets the usual time from the outage's
+    // end before the gap keeps any of it, or readers are told that they need wait no longer.
+    long outageEnd = wasOpen ? head.overdue.outageEnd() : isOfOutage ? listening : 0;
+    outageEnd = outageEnd == Long.MAX_VALUE ? listening : outageEnd;
+    head.overdue = head.overdue.afterOutage(outageEnd);
+    if (now - Math.max(checkedBefore, outageEnd) > PROMISE_MICROS) {
       head.lateThrough = now - PROMISE_MICROS;
     }
     if (now - checked < Overdue.CLOSES_MICROS) {
       close(now, head, writing);
-    } else {
+    } else if (now - outageEnd >= Overdue.OPENS_MICROS) {
       head.advance(View.UNDER_OPEN_GAP, now - Overdue.CLOSES_MICROS);
     }
   }
@@ -71,9 +79,11 @@ final class OverdueWriter {
     if (shown.closedAt() != head.overdue.closedAt()) {
       return;
     }
-    if (!head.overdue.isOpen() && head.time - shown.checked() > PROMISE_MICROS) {
+    boolean isFirstWord = !head.overdue.isOpen() || head.overdue.outageEnd() != 0;
+    if (isFirstWord && head.time - shown.checked() > PROMISE_MICROS) {
       head.lateThrough = head.time - PROMISE_MICROS;
     }
+    head.overdue = head.overdue.afterOutage(0);
     // The first entries after an outage may not know the time, and must not close it at once.
     head.shownAt = Math.max(head.shownAt, shown.checked() + Overdue.SHOWN_MICROS);
     List<String> stored = head.overdue.parts().stream().map(Gap::id).toList();
@@ -94,7 +104,8 @@ final class OverdueWriter {
             List.copyOf(parts.values()),
             head.sequence,
             changed.get(0).incidentOrId(),
-            before.closedAt());
+            before.closedAt(),
+            before.outageEnd());
   }
 
   private static void close(long now, Head head, Database.Writing writing) {
@@ -108,7 +119,7 @@ final class OverdueWriter {
     boolean isOfSilence =
         open.incident().startsWith(Gap.SILENCE) && writing.has(Layout.gap(open.incident()));
     head.overdue =
-        new Overdue(open.reaches(), List.of(), 0, isOfSilence ? "" : open.incident(), closedAt);
+        new Overdue(open.reaches(), List.of(), 0, isOfSilence ? "" : open.incident(), closedAt, 0);
   }
 
   /** It keeps those of the rules that are installed, or lately were. */
@@ -129,6 +140,7 @@ final class OverdueWriter {
             before.parts(),
             before.position(),
             before.incident(),
-            before.closedAt());
+            before.closedAt(),
+            before.outageEnd());
   }
 }

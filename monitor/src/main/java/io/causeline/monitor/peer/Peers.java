@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,6 +202,30 @@ public final class Peers {
     }
     readings.sort(null);
     return readings;
+  }
+
+  /**
+   * The cluster time since which a majority has said how far checking has come, or 0. This monitor
+   * counts as saying it {@code now}.
+   */
+  public long majoritySpokeAt(long now) {
+    int others = othersForMajority();
+    long[] times =
+        ofThisHistory()
+            .filter(peer -> voters.contains(peer.name()) && peer.latest().checkedThrough() > 0)
+            .mapToLong(peer -> Math.min(now, peer.latest().times().time()))
+            .sorted()
+            .toArray();
+    return others == 0 ? now : times.length < others ? 0 : times[times.length - others];
+  }
+
+  /** The furthest that any peer has said checking to have come. */
+  public long checkedThrough() {
+    return ofThisHistory().mapToLong(peer -> peer.latest().checkedThrough()).max().orElse(0);
+  }
+
+  private Stream<Peer> ofThisHistory() {
+    return heard.values().stream().filter(peer -> peer.latest().lineage() == lineage);
   }
 
   /** The other members that are live, in the members' order. */

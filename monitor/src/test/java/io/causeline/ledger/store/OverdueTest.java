@@ -146,7 +146,36 @@ class OverdueTest {
   }
 
   @Test
-  void whatAnOutageMadeLateGetsTheUsualTimeFromItsEnd() {
+  void whatAnOutageMadeLateHasItsGapAtOnceAndTheUsualTimeFromItsEnd() {
+    store.listeningSince = time(130);
+    pulse(130.1);
+    assertThat(parts()).containsExactlyInAnyOrder("brief 97.5 open", "endless 29.5 open");
+
+    pulse(138);
+    assertThat(second(store.view().toldThrough())).isEqualTo(100);
+    checked(137, 138.2);
+    pulse(138.4);
+    assertThat(gaps()).allMatch(Gap::isWithdrawn);
+  }
+
+  @Test
+  void aFurtherOutageGivesNoFurtherTime() {
+    store.listeningSince = Long.MAX_VALUE;
+    pulse(129);
+    store.listeningSince = time(130);
+    pulse(131);
+    store.listeningSince = time(138);
+    pulse(138.5);
+    assertThat(second(store.view().toldThrough())).isEqualTo(130.5);
+
+    checked(140, 141);
+    pulse(141.2);
+    assertThat(parts()).containsExactlyInAnyOrder("brief 97.5 131.2", "endless 29.5 131.2");
+  }
+
+  @Test
+  void anEntryOfAnEarlierFormatOpensItOnlyLongAfterAnOutage() {
+    store.format = 13;
     store.listeningSince = time(130);
     pulse(131);
     pulse(138);
