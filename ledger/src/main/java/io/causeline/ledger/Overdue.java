@@ -34,7 +34,11 @@ import java.util.stream.IntStream;
  *     known; else 0. A further outage does not move it
  */
 public record Overdue(
-    Map<Integer, Long> reaches, List<Gap> parts, long position, String incident, long closedAt,
+    Map<Integer, Long> reaches,
+    List<Gap> parts,
+    long position,
+    String incident,
+    long closedAt,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long outageEnd) {
   public static final Overdue NONE = new Overdue(Map.of(), List.of(), 0, "", 0, 0);
 

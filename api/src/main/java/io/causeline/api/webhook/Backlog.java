@@ -12,24 +12,24 @@ import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Queue;
-import java.util.stream.Stream;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What one leader has still to post to one receiver. Cursors in the ledger stay behind all of it,
- * so the next leader repeats and never skips. Gaps have their own, since they go
- * before everything else, and some are held back.
+ * so the next leader repeats and never skips. Gaps have their own, since they go before everything
+ * else, and some are held back.
  */
 final class Backlog {
   private static final int PAGE = 100;
@@ -154,7 +154,8 @@ final class Backlog {
   }
 
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
-    Stream<News> unposted = Stream.concat(waiting.stream().filter(Backlog::isGap), furtherGaps.stream());
+    Stream<News> unposted =
+        Stream.concat(waiting.stream().filter(Backlog::isGap), furtherGaps.stream());
     long gapsInTurn = before(unposted.mapToLong(News::position), gapsRead);
     long reports = before(waiting.stream().mapToLong(News::position), Math.min(read, gapsInTurn));
     long gaps = before(lasting.heldPositions(), gapsInTurn);
@@ -194,11 +195,15 @@ final class Backlog {
     }
     Feed feed = feedAfter(position, ledger.archive());
     List<News> found = new ArrayList<>();
-    for (int pages = 0; pages < PAGES_AT_ONCE && feed.position() < ledger.view().sequence(); pages++) {
+    for (int pages = 0;
+        pages < PAGES_AT_ONCE && feed.position() < ledger.view().sequence();
+        pages++) {
       Page page = nextPage.apply(feed);
       // Read after the page, so that it knows every rule that the page names.
       StoredRules rules = ledger.view().rules();
-      page.changes().stream().filter(it -> isWanted(it, rules)).forEach(it -> found.add(newsOf(it)));
+      page.changes().stream()
+          .filter(it -> isWanted(it, rules))
+          .forEach(it -> found.add(newsOf(it)));
     }
     found.forEach(wanted);
     return feed.position();

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Posts the overdue gap to one receiver out of turn, if the {@link Webhook} has not done so in
- * time: there is no leader, the ledger stands still, or a call takes long. It tries each
- * part once, since the webhook still owes it. Every monitor runs this ten times a second.
+ * time: there is no leader, the ledger stands still, or a call takes long. It tries each part once,
+ * since the webhook still owes it. Every monitor runs this ten times a second.
  */
 final class OverdueCalls implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(OverdueCalls.class);

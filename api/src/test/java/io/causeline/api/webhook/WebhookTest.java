@@ -201,7 +201,10 @@ class WebhookTest {
     assertThat(ids()).containsExactly(Samples.id(65_000));
 
     run(2);
-    assertThat(taken).extracting(it -> it.gaps().size()).hasSize(3).containsOnly(Backlog.GAPS_PER_CALL);
+    assertThat(taken)
+        .extracting(it -> it.gaps().size())
+        .hasSize(3)
+        .containsOnly(Backlog.GAPS_PER_CALL);
   }
 
   @Test

@@ -349,7 +349,8 @@ final class Simulation {
           .allMatch(gap -> gap.beforeJoining() && gap.to() != null);
       long outage =
           gaps.stream()
-              .mapToLong(gap -> Times.micros(Objects.requireNonNull(gap.to())) - Times.micros(gap.from()))
+              .mapToLong(
+                  gap -> Times.micros(Objects.requireNonNull(gap.to())) - Times.micros(gap.from()))
               .max()
               .orElse(0);
       assertThat(world.oracle.longestWait).as("longest wait").isLessThan(Math.max(PROMISE, outage));

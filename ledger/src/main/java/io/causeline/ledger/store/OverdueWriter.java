@@ -50,7 +50,8 @@ final class OverdueWriter {
     if (!head.overdue.isOpen()) {
       return;
     }
-    // What an outage has made late has its gap at once. But it gets the usual time from the outage's
+    // What an outage has made late has its gap at once. But it gets the usual time from the
+    // outage's
     // end before the gap keeps any of it, or readers are told that they need wait no longer.
     long outageEnd = wasOpen ? head.overdue.outageEnd() : isOfOutage ? listening : 0;
     outageEnd = outageEnd == Long.MAX_VALUE ? listening : outageEnd;
