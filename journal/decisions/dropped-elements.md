@@ -13,4 +13,6 @@ Each stage notes what it had dropped at its first push and at its latest. While 
 
 The walk cannot enter a substream or cross `async`. There each stream's actor counts the stages that may have dropped an element. At first only those counted that had also given one out, and one stream in 3,000 drawn ones showed why that is wrong: a filter that drops all, before `concat`. A boundary reads its sender's count as an element arrives, so a stream that drops nothing stays exact across it.
 
+A tester then found two plain streams whose true reports had become suspects. `mapAsync` counted as dropping the element that it was waiting for, and so does a stage now only where inputs meet. And a `filter` forgot all but 16 of the elements that it dropped before `Sink.head`. In a stream that can end early they now go into records, at about one for each dropped element with causes of its own.
+
 **Tests.** `StreamResultsIT` demands exact causes for the plain cases, and that a bystander is known not to be one. For the drawn streams it allows unknown.

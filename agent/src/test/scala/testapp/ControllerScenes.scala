@@ -27,7 +27,7 @@ final class ControllerScenes(shared: Shared) {
     def apply[T](controller: => Behavior[T]): Behavior[T] = wrap(() => controller.asInstanceOf[Behavior[Any]]).asInstanceOf[Behavior[T]]
   }
 
-  private def supervised(inner: Behavior[Any]) = Behaviors.supervise(inner).onFailure[Exception](SupervisorStrategy.restart)
+  private def supervised(inner: Behavior[Any]) = Supervised(inner, SupervisorStrategy.restart)
   private val bare = new Wrapper("bare", _())
   private val inSetUp = new Wrapper("set-up", make => Behaviors.setup(_ => make()))
   private val wrappers = List(bare, inSetUp,

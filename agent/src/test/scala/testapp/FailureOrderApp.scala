@@ -20,6 +20,14 @@ object FailureOrderApp {
   }
 }
 
+/** Releases differ in the type that `onFailure` returns. */
+object Supervised {
+  def apply[T](inner: Behavior[T], strategy: SupervisorStrategy, failures: Class[_] = classOf[IllegalStateException]): Behavior[T] = {
+    val supervise = org.apache.pekko.actor.typed.javadsl.Behaviors.supervise(inner)
+    supervise.getClass.getMethod("onFailure", classOf[Class[_]], classOf[SupervisorStrategy]).invoke(supervise, failures, strategy).asInstanceOf[Behavior[T]]
+  }
+}
+
 /** A restart waits for the children's ends, and is caused by the failure. */
 final class RestartScenes(shared: Shared) {
   import shared._
@@ -33,7 +41,7 @@ final class RestartScenes(shared: Shared) {
     "timers" -> (inner => Behaviors.withTimers(_ => inner)),
     "logged" -> (Behaviors.logMessages(_)),
     "transformed" -> (_.transformMessages[Note] { case note => note }),
-    "supervised twice" -> (Behaviors.supervise(_).onFailure[ArithmeticException](SupervisorStrategy.restart)))
+    "supervised twice" -> (Supervised(_, SupervisorStrategy.restart, classOf[ArithmeticException])))
 
   /**
    * @param slow whether the children take longer to stop than the back-off lasts
@@ -84,10 +92,10 @@ final class RestartScenes(shared: Shared) {
 
   def playAll(): Unit = {
     for ((kind, strategy) <- List("restart" -> SupervisorStrategy.restart, "backoff" -> backoff); (wrapper, wrap) <- wrappers) {
-      def typed(family: Family) = Behaviors.supervise(wrap(Behaviors.setup[Note] { context =>
+      def typed(family: Family) = Supervised(wrap(Behaviors.setup[Note] { context =>
         family.setUp(() => context.spawnAnonymous(family.child))
         Behaviors.receiveMessage { note => family.handle(note); Behaviors.same }
-      })).onFailure[IllegalStateException](strategy)
+      }), strategy)
       if (wrapper == "bare") families(s"$kind $wrapper")(family => family.check(system.spawnAnonymous(typed(family)).tell))
       else play(s"$kind $wrapper") {
         val family = new Family(2, slow = false, leaving = false, silent = false)
@@ -168,11 +176,11 @@ final class RestartScenes(shared: Shared) {
   private def peerDies(): Unit = {
     val (ends, notices, failed) = (new LinkedBlockingQueue[Note], new LinkedBlockingQueue[Note], new CountDownLatch(1))
     val peer = system.spawnAnonymous(Behaviors.receiveMessage[Note] { _ => ends.add(mark()); Behaviors.stopped })
-    val watcher = system.spawnAnonymous(Behaviors.supervise(Behaviors.setup[Note] { context =>
+    val watcher = system.spawnAnonymous(Supervised(Behaviors.setup[Note] { context =>
       if (failed.getCount > 0) context.watch(peer)
       Behaviors.receiveMessage[Note] { _ => failed.countDown(); throw planned }
         .receiveSignal { case (_, Terminated(_)) => notices.add(mark()); Behaviors.same }
-    }).onFailure[IllegalStateException](SupervisorStrategy.restartWithBackoff(200.millis, 200.millis, 0)))
+    }, SupervisorStrategy.restartWithBackoff(200.millis, 200.millis, 0)))
     val leave = Note.root("leave")
     step(watcher ! Note.root("fail"))
     failed.await()

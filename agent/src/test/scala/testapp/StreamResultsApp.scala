@@ -91,26 +91,33 @@ object StreamResultsApp {
       play(shared, s"seed $seed", List.fill(2 + dice.nextInt(3))(pick(all)), pick(terminals), dice.nextBoolean())
     }
     for (slow <- List(false, true)) answered(shared, slow)
+    val later = (n: Int) => Future(n)(ExecutionContext.global)
+    val whole = List(
+      Operator("mapAsync async take", numbers.mapAsync(1)(later).async.take(3), endsEarly = true),
+      Operator("unordered async take", numbers.mapAsyncUnordered(1)(later).async.take(3), endsEarly = true),
+      Operator("throttle async take", numbers.filter(_ > 0).throttle(1000, 1.milli).async.take(3), endsEarly = true))
+    for (operator <- whole) play(shared, "exact", List(operator), seq, held = false, exact = true)
+    play(shared, "exact", List(Operator("polling", numbers.mapAsync(1)(later).filter(_ > 38))), head, held = false, exact = true, count = 40)
   }
 
   /**
    * @param held whether the sink takes nothing until all is offered, so that the stages before it fill up
    * @param exact whether all the causes must be known
    */
-  private def play(shared: Shared, label: String, operators: List[Operator], terminal: Terminal, held: Boolean, exact: Boolean = false): Unit = {
+  private def play(shared: Shared, label: String, operators: List[Operator], terminal: Terminal, held: Boolean, exact: Boolean = false, count: Int = Elements): Unit = {
     import shared._
     shared.play(s"$label: ${operators.map(_.name).mkString(" ")} ${if (held) "held " else ""}${terminal.name}") {
       implicit val materializer: Materializer = Materializer.matFromSystem(system)
       val gate = withNoPast(Promise[Unit]())
       val last = if (held) numbers.mapAsync(1)(n => gate.future.map(_ => n)) else numbers
-      val source = operators.foldLeft(Source.queue[Int](Elements, OverflowStrategy.backpressure))(_ via _.flow)
+      val source = operators.foldLeft(Source.queue[Int](count, OverflowStrategy.backpressure))(_ via _.flow)
       val results = new LinkedBlockingQueue[(Try[Int], Note)]
       val (bystander, queue) = step {
         val (queue, result) = source.via(last).toMat(terminal.sink)(Keep.both).run()
         result.onComplete(n => results.add(n -> mark()))(system.dispatcher)
         (mark(), queue)
       }
-      val offers = (1 to Elements).map { n =>
+      val offers = (1 to count).map { n =>
         val taken = new LinkedBlockingQueue[Future[Any]]
         val offer = request(taken.add(queue.offer(n)))
         // A stream that has ended may never answer.
@@ -125,7 +132,7 @@ object StreamResultsApp {
       // These make up a number, which says nothing where another stage has ended the stream.
       val isTrue = !operators.exists(_.endsEarly) || !operators.exists(it => it.name.startsWith("last") || it.name.startsWith("concat"))
       // Pekko's own splitAfter fails now and then.
-      for (offer <- offers.take(if (seen.isFailure) 0 else if (!endsEarly) Elements else if (isTrue) seen.get else 0))
+      for (offer <- offers.take(if (seen.isFailure) 0 else if (!endsEarly) count else if (isTrue) seen.get else 0))
         if (exact && !lenient) Claims.causes(offer, result) else Claims.causesIfKnown(offer, result)
       if (exact && !lenient) Claims.doesNotCause(bystander, result) else Claims.notKnownToCause(bystander, result)
     }

@@ -99,14 +99,19 @@ final class EarlierElements {
     }
     StreamEnd end = stage.end;
     dropping += end.hasLeftOut() ? 1 : 0;
-    if (way != Way.UNKNOWN) {
-      sure = actor.both(sure, way == Way.LATEST ? end.beforeLatest() : end.beforeFirst());
+    ElementCauses before = NONE;
+    if (way != Way.UNKNOWN && !stage.overlaps()) {
+      before = way == Way.LATEST ? end.beforeLatest() : end.beforeFirst();
+      sure = actor.both(sure, before);
     }
     if (stage.folds() || (way == Way.LATEST && end.hasReleasedLatest())) {
       // That element stands for all of its input.
       return;
     }
-    possible = actor.both(possible, stage.leftOut(way != Way.UNKNOWN));
+    ElementCauses leftOut = stage.leftOut(way != Way.UNKNOWN);
+    if (leftOut != before) {
+      possible = actor.both(possible, leftOut);
+    }
     metSubstream |= stage.takesFromSubstreams();
     if (StageKind.isSubstreamsSource(stage.logic)) {
       visitParent(StreamSources.stageBehind(stage.logic));

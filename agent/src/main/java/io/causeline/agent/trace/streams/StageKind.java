@@ -88,6 +88,8 @@ enum StageKind {
   private static final ClassFacts<Boolean> DIVIDES = among("Partition|Balance|WireTap");
   private static final ClassFacts<Boolean> REPLACES = among("OrElse|RecoverWith");
 
+  private static final ClassFacts<Boolean> ENDS_EARLY = among("HeadOptionStage|Take|TakeWhile|CollectFirst|CollectWhile");
+  private static final ClassFacts<Boolean> SUBSTREAMS_SINK = among("SubSink");
   private static final ClassFacts<Boolean> MIXES =
       among("Merge\\w*|Interleave|Concat|OrElse|Zip\\w*");
   private static final ClassFacts<Boolean> SUBSTREAMS_SOURCE = among("SubSource");
@@ -118,6 +120,14 @@ enum StageKind {
   /** Whether it may give out another source's elements only because of how its input has ended. */
   static boolean replaces(Object logic) {
     return REPLACES.get(logic.getClass());
+  }
+
+  static boolean endsEarly(Object logic) {
+    return ENDS_EARLY.get(logic.getClass());
+  }
+
+  static boolean isSubstreamsSink(Object logic) {
+    return SUBSTREAMS_SINK.get(logic.getClass());
   }
 
   static boolean mixes(Object logic) {

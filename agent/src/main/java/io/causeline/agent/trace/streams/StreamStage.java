@@ -48,8 +48,13 @@ public final class StreamStage {
 
   private final ElementCauses start;
 
-  /** Whether any stage of its stream has several inputs. */
+  /** Whether its elements may meet others: at a stage with several inputs, or as a substream's. */
   private final boolean isMixed;
+
+  private final boolean isOnlySubstream;
+
+  /** Whether it has had several futures open, and so cannot tell which elements it has dropped. */
+  private boolean overlaps;
 
   /** The causes that a stage's own state may add. */
   private final ElementCauses ofState;
@@ -80,9 +85,9 @@ public final class StreamStage {
       Object logic,
       StageKind kind,
       ElementCauses start,
-      boolean isGathered,
-      boolean isMixed) {
-    this.isMixed = isMixed;
+      boolean isGathered, boolean hasJunction, boolean isSubstream) {
+    isMixed = hasJunction || isSubstream;
+    isOnlySubstream = !hasJunction;
     this.actor = actor;
     this.logic = logic;
     this.kind = kind;
@@ -117,18 +122,22 @@ public final class StreamStage {
     ElementCauses start = actor.takeArriving();
     StageKind[] kinds = new StageKind[logics.length];
     boolean isGathered = false;
-    boolean isMixed = false;
+    boolean hasJunction = false;
+    boolean isSubstream = false;
+    boolean mayEndEarly = false;
     for (int at = 0; at < logics.length; at++) {
       kinds[at] = StageKind.of(logics[at]);
       isGathered |= kinds[at].folds();
-      isMixed |= StageKind.mixes(logics[at]);
+      hasJunction |= StageKind.mixes(logics[at]);
+      isSubstream |= StageKind.isSubstreamsSink(logics[at]);
+      mayEndEarly |= StageKind.endsEarly(logics[at]);
     }
     for (int at = 0; at < logics.length; at++) {
       ((StreamPart) logics[at])
           .causelineFollowed(
               kinds[at] == StageKind.UNKNOWN
                   ? StageNames.behind(logics[at])
-                  : new StreamStage(actor, logics[at], kinds[at], start, isGathered, isMixed));
+                  : new StreamStage(actor, logics[at], kinds[at], start, isGathered || (mayEndEarly && !kinds[at].actsOnEnd()), hasJunction, isSubstream));
     }
   }
 
@@ -190,6 +199,10 @@ public final class StreamStage {
       enter();
       ElementCauses arriving = actor.takeArriving();
       brought = kind == StageKind.RECEIVES ? arriving : null;
+      if (kind == StageKind.AWAITS_CALLBACK && !overlaps) {
+        // The result of its only open future has that element's causes.
+        end.passOn();
+      }
       takeNew(kind.keepsResults() ? accumulate(arriving) : arriving);
     } else {
       enterOnDemand();
@@ -260,6 +273,7 @@ public final class StreamStage {
     } else if (kind.keepsResults()) {
       causes = accumulate(causes);
     }
+    overlaps |= kind == StageKind.AWAITS_CALLBACK && end.owesLatest();
     held = causes;
     hasGrabbed = true;
     owesElement = true;
@@ -269,15 +283,19 @@ public final class StreamStage {
   /** Notes that it has let an element go, as {@code drop} or a full buffer does. */
   public void skip(ElementCauses causes) {
     end.keep(causes);
-    noteLeftOut(causes);
+    if (isMixed) {
+      noteLeftOut(causes);
+    }
   }
 
-  /** A fixed source's elements all have one cause, unless they are mixed with others. */
+  /** A substream's fixed source adds no cause to those of the element that it was made for. */
   private void noteLeftOut(ElementCauses element) {
-    if ((element != start || isMixed) && !kind.actsOnEnd()) {
+    if (!kind.actsOnEnd() && !(element == start && isOnlySubstream)) {
       end.leaveOut();
     }
   }
+
+  
 
   private ElementCauses accumulate(ElementCauses more) {
     held = actor.both(held, more);
@@ -342,6 +360,10 @@ public final class StreamStage {
     return takesFromSubstreams;
   }
 
+  boolean overlaps() {
+    return overlaps;
+  }
+
   boolean folds() {
     return kind.folds();
   }
@@ -349,7 +371,7 @@ public final class StreamStage {
   /** Whether it may have taken an element after the one that it last gave out. */
   boolean hasReadAhead() {
     return owesElement
-        || kind == StageKind.AWAITS_CALLBACK
+        || overlaps
         || (buffer != null && !buffer.isEmpty())
         || (group != null && group.latest() != null);
   }
@@ -473,7 +495,8 @@ public final class StreamStage {
     } else if (inHand != null && hasGrabbed) {
       held = kind.keepsResults() && result != null ? result.causesSoFar() : held;
       end.updateLatest(kind.keepsResults() ? held : inHand);
-      if (end.owesLatest()) {
+      if (isMixed && end.owesLatest() && !kind.readsFutures()) {
+        // Another input's element may pass before this stage shows whether it has dropped that one.
         noteLeftOut(inHand);
       }
     }
