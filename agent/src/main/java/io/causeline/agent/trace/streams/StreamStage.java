@@ -398,6 +398,10 @@ public final class StreamStage {
   public ElementCauses push(@Nullable Object element) {
     boolean appends = kind == StageKind.APPENDS && !owesElement;
     ElementCauses causes = causesOfPushed(element, appends);
+    if (!isRunning()) {
+      // Nothing shows what has released it.
+      end.leaveOut();
+    }
     if (!kind.folds()) {
       end.giveOut(causes, isOnEnd || appends);
     }
