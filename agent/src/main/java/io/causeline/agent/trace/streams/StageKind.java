@@ -88,7 +88,8 @@ enum StageKind {
   private static final ClassFacts<Boolean> DIVIDES = among("Partition|Balance|WireTap");
   private static final ClassFacts<Boolean> REPLACES = among("OrElse|RecoverWith");
 
-  private static final ClassFacts<Boolean> ENDS_EARLY = among("HeadOptionStage|Take|TakeWhile|CollectFirst|CollectWhile");
+  private static final ClassFacts<Boolean> ENDS_EARLY =
+      among("HeadOptionStage|Take|TakeWhile|CollectFirst|CollectWhile");
   private static final ClassFacts<Boolean> SUBSTREAMS_SINK = among("SubSink");
   private static final ClassFacts<Boolean> MIXES =
       among("Merge\\w*|Interleave|Concat|OrElse|Zip\\w*");

@@ -15,7 +15,8 @@ final class StreamEnd {
 
   /**
    * Whether many causes may be put into a record. That is worth it only where a stage gathers the
-   * whole stream, or ends it early. An endless one would pay for each element, so there the later ones are unknown.
+   * whole stream, or ends it early. An endless one would pay for each element, so there the later
+   * ones are unknown.
    */
   private final boolean mayRecord;
 

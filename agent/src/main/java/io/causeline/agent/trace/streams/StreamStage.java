@@ -85,7 +85,9 @@ public final class StreamStage {
       Object logic,
       StageKind kind,
       ElementCauses start,
-      boolean isGathered, boolean hasJunction, boolean isSubstream) {
+      boolean isGathered,
+      boolean hasJunction,
+      boolean isSubstream) {
     isMixed = hasJunction || isSubstream;
     isOnlySubstream = !hasJunction;
     this.actor = actor;
@@ -137,7 +139,14 @@ public final class StreamStage {
           .causelineFollowed(
               kinds[at] == StageKind.UNKNOWN
                   ? StageNames.behind(logics[at])
-                  : new StreamStage(actor, logics[at], kinds[at], start, isGathered || (mayEndEarly && !kinds[at].actsOnEnd()), hasJunction, isSubstream));
+                  : new StreamStage(
+                      actor,
+                      logics[at],
+                      kinds[at],
+                      start,
+                      isGathered || (mayEndEarly && !kinds[at].actsOnEnd()),
+                      hasJunction,
+                      isSubstream));
     }
   }
 
@@ -294,8 +303,6 @@ public final class StreamStage {
       end.leaveOut();
     }
   }
-
-  
 
   private ElementCauses accumulate(ElementCauses more) {
     held = actor.both(held, more);
