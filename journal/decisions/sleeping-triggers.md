@@ -43,6 +43,7 @@ The find, with five cold monitors on two cores where it asks for three. One run 
 | 0.8.0 | Over 54 s | 64 | 211 | 1 |
 | Sleepers, and the shorter count | 16 s | 220 | Not noted | 1 |
 | And few early seeks, in the form that was taken back | 9 s, on one monitor | 220 | 0 | 0 |
+| As built | Under 3 s, and no gap | 220 | 0 | 0 |
 
 ## What is left
 
