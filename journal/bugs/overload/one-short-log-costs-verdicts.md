@@ -14,4 +14,4 @@ A reply about a dropped slice is preceded by the start of that log. The asker th
 
 **What it costs.** The other holder must link the slice once more. No format changes.
 
-**Tests.** `ShortLogTest` used to allow a tenth of the violations to go unreported beside two short logs. It now demands all, with whole chains. `lab/finds/run one-short-log-costs-verdicts` has real monitors.
+**Tests.** `ShortLogTest` used to allow a tenth of the violations to go unreported beside two short logs. It now demands all, with whole chains. That alone still passed without the fix, since simulated archives are never behind. So a second case has no archive, and more traffic. `lab/finds/run one-short-log-costs-verdicts` has real monitors.

@@ -1,5 +1,6 @@
 package io.causeline.simulation;
 
+import org.junit.jupiter.api.Test;
 import static io.causeline.simulation.Timeline.MILLI;
 import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +46,35 @@ class ShortLogTest {
       }
       assertThat(world.ledger.view().overallCheckedThrough())
           .isGreaterThan(world.timeline.now() - 3 * SECOND);
+    }
+  }
+
+  /** Each violation of `paid` needs a search, which reaches up to 9 s back. */
+  @Test
+  void searchesReachAsFarAsTheLongestOfASlicesLogs() {
+    var world = new World(1);
+    world.archives = false;
+    try (SimLedger unused = world.ledger) {
+      for (int at = 0; at < world.monitors.size(); at++) {
+        world.logPieces = at < 2 ? 30 : 100_000;
+        world.monitors.get(at).start();
+      }
+      world.addAgent();
+      world.addAgent();
+      pass(world, 5 * SECOND);
+      world.timeline.every(
+          20 * MILLI,
+          () -> {
+            world.workload.book();
+            return true;
+          });
+      pass(world, 25 * SECOND);
+
+      assertThat(world.ledger.view().counts().get("paid").unchecked()).isZero();
+      assertThat(world.ledger.reports.values())
+          .filteredOn(report -> report.rule().equals("paid"))
+          .hasSizeGreaterThan(50)
+          .allMatch(Report::complete);
     }
   }
 

@@ -222,6 +222,7 @@ final class SimMonitor {
       config.guard = guard.apply(lookout);
       config.timeIsReal = true;
       config.slicesMove = true;
+      config.archiving = world.archives ? config.archiving : EngineConfig.Archiving.NONE;
       config.sliceCellBytesMax = 11 << 20;
       config.recordsWorthAThread = 0;
       config.executor = this::link;
