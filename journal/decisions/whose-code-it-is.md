@@ -19,7 +19,7 @@ It is asked when a task runs, since a pool is often made before the first actor.
 |---|---|
 | No order, as for ZIO's timer | A worker does promise order, and `publishOn` rests on it. Correct flows would become gaps or false reports |
 | An unknown past | Every busy scheduler would turn the races behind it into suspects, and those are true reports today |
-| Hooks on each worker | RxJava has no hooks, so that no release can lack one. A task already holds its worker's list of tasks, and if that cannot be read, its past is unknown |
+| Hooks on each worker | Each would be one more that a release can lack. A task already holds its worker's list of tasks, and if that cannot be read, its past is unknown |
 
 ## A task that may have waited in a library's queue
 

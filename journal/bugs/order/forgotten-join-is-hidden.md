@@ -14,6 +14,9 @@ A child's own sends and its finalizers' waits are ordered in every timing, and s
 | Take nothing, as before | What a child has sent, or its finalizer has waited for, is then a false report whenever the child ends early |
 | An unknown past | It gives up both verdicts |
 
+An answer that is back before ZIO has suspended the fiber is read at once. That counts as interruptible too, if ZIO is the reader: without it, the find still missed one flow in 40.
+`fromCompletionStage` makes that read where it cannot be interrupted, so a stage that is complete before it is asked for stays ordered.
+
 A child that gets the answer and then sends something still orders that answer, as a join would. So does an explicit `interrupt`.
 
 **cats-effect is unchanged.** The tester's fifth flow used `IO.fromFuture` under `Supervisor(await = false)`. That wait cannot be cancelled, so the supervisor's end does wait for the answer.

@@ -1,8 +1,9 @@
 package testapp
 
 import com.google.common.util.concurrent.{MoreExecutors, SettableFuture}
-import java.util.concurrent.{CompletableFuture, ExecutorService, Executors, ForkJoinPool, Future}
+import java.util.concurrent._
 import scala.concurrent.{Await, ExecutionContext}
+import scala.util.Try
 
 /** A look that finds work done is a wait, and one that finds it open is not. */
 final class LookScenes(shared: Shared) {
@@ -11,8 +12,15 @@ final class LookScenes(shared: Shared) {
   private val heard = new Marks(shared)
   private val (pool, forks) = (Executors.newCachedThreadPool(), new ForkJoinPool(2))
 
+  private val clock = Executors.newScheduledThreadPool(2)
+
   private def failing(work: Runnable): Runnable = () => { work.run(); throw new IllegalStateException("as planned") }
   private def submit(to: ExecutorService)(work: Runnable): Future[_] = to.submit(work)
+  private def cancelled(make: => Future[_])(work: Runnable): Future[_] = {
+    val task = make
+    pool.execute { () => work.run(); task.cancel(false) }
+    task
+  }
   private def thread(work: Runnable): Thread = { val made = new Thread(work); made.start(); made }
   private def way[T](name: String, start: Runnable => T)(isDone: T => Boolean) =
     name -> { (work: Runnable) => val begun = start(work); () => isDone(begun) }
@@ -29,6 +37,10 @@ final class LookScenes(shared: Shared) {
       pool.execute { () => work.run(); stage.cancel(false) }
       stage
     })(_.isCancelled),
+    way("cancelledTimer", cancelled(clock.schedule((() => ()): Runnable, 1, TimeUnit.HOURS)))(_.isDone),
+    way("cancelledTask", cancelled(new FutureTask[String](() => "")))(_.isCancelled),
+    way("cancelledForked", cancelled(ForkJoinTask.adapt((() => ()): Runnable)))(_.isCancelled),
+    way("cancelledGet", cancelled(new FutureTask[String](() => "")))(task => Try(task.get(0, TimeUnit.SECONDS)).failed.get.isInstanceOf[CancellationException]),
     way("forked", forks.submit(_: Runnable))(_.isDone),
     way("forkedNormally", forks.submit(_: Runnable))(_.isCompletedNormally),
     way("forkedAbnormally", work => forks.submit(failing(work)))(_.isCompletedAbnormally),

@@ -112,12 +112,12 @@ object StrangersApp {
     }
   }
 
-  /** A library's callback runs at once on a future that is complete. Only one that tells the application orders its caller. */
-  private def keepsItsOwnBooks(shared: Shared): Unit = shared.play("unlisted-callback") {
+  /** A library's callback runs at once on a future that is complete. Only one that may tell the application orders its caller. */
+  private def keepsItsOwnBooks(shared: Shared): Unit = shared.play("librarysCallback") {
     val call = new CompletableFuture[String]
     val answered = shared.step { val note = shared.mark(); call.complete(""); note }
-    Claims.notBefore(answered, shared.step { Filters.count(call); shared.mark() })
-    Claims.before(answered, shared.step { Filters.tell(call, () => ()); shared.mark() })
+    Claims.notBefore(answered, shared.step { io.aeron.mock.OpenCalls.count(call); shared.mark() })
+    Claims.before(answered, shared.step { Filters.adapt(call).get(); shared.mark() })
   }
 
   /** What a library does promise stays ordered: the tasks of one worker, and of a scheduler that has one thread. */
@@ -125,12 +125,14 @@ object StrangersApp {
     val (reactors, rxs) = (Schedulers.parallel.createWorker(), Rx.computation.createWorker())
     val (newThread, loop) = (Rx.newThread.createWorker(), shared.withNoPast(new OwnPool(1)))
     val (parallel, elastic) = (Schedulers.newParallel("one", 1), Schedulers.newBoundedElastic(1, 9, "one"))
+    val (mixed, delays) = (Rx.computation.createWorker(), Iterator(0L, 1L))
     val serial = List(
       Hop("reactor-worker")(reactors.schedule(_)),
       Hop("reactor-single")(Schedulers.single.schedule(_)),
       Hop("reactor-parallelOfOne")(parallel.schedule(_)),
       Hop("reactor-elasticOfOne")(elastic.schedule(_)),
       Hop("rx3-worker")(rxs.schedule(_)),
+      Hop("rx3-workerWithDelays")(mixed.schedule(_, delays.next(), MILLISECONDS)),
       Hop("rx3-newThread")(newThread.schedule(_)),
       Hop("rx3-single")(Rx.single.scheduleDirect(_)),
       Hop("unlisted-eventLoop")(loop.execute),

@@ -1,5 +1,6 @@
 package testapp
 
+import java.util.concurrent.CompletableFuture
 import zio._
 
 final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio") {
@@ -93,6 +94,17 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
       val after = heard.next()
       Claims.before(asked, after)
       if (isSure) Claims.before(answered, after) else Claims.notBefore(answered, after)
+    }
+    val quickWaits = List[(String, Boolean, CompletableFuture[Int] => F)](
+      ("future", false, { answer => val read = shared.step(scala.concurrent.Promise[Int]().success(answer.get()).future); ZIO.fromFuture(_ => read) }),
+      ("uninterruptible", true, ZIO.fromCompletableFuture(_).uninterruptible),
+      ("blocking", true, answer => blocking(answer.get())))
+    for ((name, isSure, await) <- quickWaits) shared.play(s"zio-forgottenJoin-quick-$name") {
+      val (heard, ended, answer) = (new Marks(shared), new java.util.concurrent.Semaphore(0), new CompletableFuture[Int])
+      val answered = shared.step { val note = shared.mark(); answer.complete(1); note }
+      val child = all(await(answer), ZIO.attempt(ended.release()))
+      shared.step(launch(all(ends.head._2(child, all(blocking(ended.acquire()), sleep(30))), blocking(heard.add()))))
+      if (isSure) Claims.before(answered, heard.next()) else Claims.notBefore(answered, heard.next())
     }
   }
 

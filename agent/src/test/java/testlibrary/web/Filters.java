@@ -1,5 +1,7 @@
 package testlibrary.web;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -7,8 +9,6 @@ import testlibrary.Workers;
 
 /** The part of an unknown library that runs inside its pool's tasks. */
 public final class Filters {
-  private static final LongAdder ENDED = new LongAdder();
-
   private Filters() {}
 
   /** One request, which passes several of the application's handlers. */
@@ -20,12 +20,10 @@ public final class Filters {
     Workers.runAll(handlers);
   }
 
-  /** Keeps a metric, and tells the application nothing. */
-  public static void count(CompletableFuture<String> call) {
-    var unused = call.whenComplete((result, failure) -> ENDED.increment());
-  }
-
-  public static void tell(CompletableFuture<String> call, Runnable listener) {
-    var unused = call.whenComplete((result, failure) -> listener.run());
+  /** Keeps a result, and gives it to whoever asks. */
+  public static Supplier<String> adapt(CompletableFuture<String> call) {
+    AtomicReference<String> kept = new AtomicReference<>();
+    var unused = call.whenComplete((result, failure) -> kept.set(result));
+    return kept::get;
   }
 }

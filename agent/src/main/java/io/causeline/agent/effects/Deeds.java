@@ -1,5 +1,8 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.code.Callers;
+import java.util.function.BooleanSupplier;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * would have interrupted such a wait. So it promises that the fiber does nothing more, and not that
  * the answer has come.
  */
-final class Deeds {
+final class Deeds implements BooleanSupplier {
   /** The bit of a fiber's flags that says that it can be interrupted. */
   private static final int INTERRUPTIBLE = 1;
 
@@ -31,12 +34,23 @@ final class Deeds {
 
   /** Those of the running fiber, if it has any and this frame is its own. */
   static @Nullable Deeds in(Frame frame) {
-    Fiber fiber = Fiber.runningIn(frame);
-    return fiber == null ? null : fiber.deeds;
+    return frame.continuation.isWaitInterruptible instanceof Deeds deeds ? deeds : null;
   }
 
   boolean isInterruptible() {
     return (flags.getAsInt() & INTERRUPTIBLE) != 0;
+  }
+
+  /**
+   * Whether ZIO itself reads a future that was quick, where it would otherwise have suspended the
+   * fiber. The application's own blocking call cannot be interrupted.
+   */
+  @Override
+  public boolean getAsBoolean() {
+    return isInterruptible()
+        && Callers.first(type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
+            .filter(type -> Whose.of(type) == Whose.LISTED)
+            .isPresent();
   }
 
   /** Call it from the fiber's own run. */

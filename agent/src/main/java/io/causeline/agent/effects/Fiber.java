@@ -95,12 +95,6 @@ public final class Fiber {
     return run == null ? null : run.fiber;
   }
 
-  /** The same, unless something else is running inside it. */
-  static @Nullable Fiber runningIn(Frame frame) {
-    Run run = RUNNING.get();
-    return run == null || run.frame != frame ? null : run.fiber;
-  }
-
   /** Enters a run, which lasts until {@link #leave}. */
   Run enter() {
     SetUp setUp = latest == null ? start : latest.soFar;
@@ -109,6 +103,7 @@ public final class Fiber {
       wokenBy = null;
     }
     Frame frame = Continuation.begin(setUp == null ? SetUp.unknown() : setUp, woken, null, null);
+    frame.continuation.isWaitInterruptible = deeds;
     Run run = new Run(this, RUNNING.get(), frame);
     latest = run;
     RUNNING.set(run);
@@ -212,6 +207,7 @@ public final class Fiber {
     if (past != null) {
       Waits.follow(run.frame, past);
     }
+    run.frame.continuation.isWaitInterruptible = deeds;
     run.frame.continuation.hasActed = hasActed || (deeds != null && !deeds.isInterruptible());
   }
 }

@@ -59,8 +59,10 @@ final class Group {
     }
     Frame frame = Frames.current().top();
     boolean hasActed = frame.continuation.hasActed;
-    ended.joined();
     Deeds deeds = Deeds.in(frame);
+    // The members' deeds become its own, and nothing else that it has waited for.
+    frame.continuation.hasActed = true;
+    ended.joined();
     if (deeds != null) {
       frame.continuation.hasActed = hasActed;
       deeds.add(ended.fold());

@@ -1,5 +1,6 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
@@ -34,11 +35,15 @@ final class Results {
   static void take(@Nullable Completion past) {
     if (past != null) {
       Frame frame = Frames.current().top();
-      boolean hasActed = frame.continuation.hasActed;
-      Waits.join(frame, past);
-      Deeds deeds = frame.continuation.hasActed == hasActed ? null : Deeds.in(frame);
-      if (deeds != null && deeds.isInterruptible()) {
-        frame.continuation.hasActed = false;
+      Continuation run = frame.continuation;
+      if (run.isWaitInterruptible instanceof Deeds deeds && deeds.isInterruptible()) {
+        boolean hasActed = run.hasActed;
+        // This spares the search for who is reading.
+        run.hasActed = true;
+        Waits.join(frame, past);
+        run.hasActed = hasActed;
+      } else {
+        Waits.join(frame, past);
       }
     }
   }

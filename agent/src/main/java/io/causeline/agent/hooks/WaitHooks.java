@@ -126,7 +126,7 @@ public final class WaitHooks {
       if (thrown == null
           || thrown instanceof ExecutionException
           || thrown instanceof CompletionException
-          || (thrown instanceof CancellationException && future instanceof CompletableFuture)) {
+          || thrown instanceof CancellationException) {
         Waits.read(future);
       }
     }
@@ -140,6 +140,7 @@ public final class WaitHooks {
         "CompletableFuture#isCancelled",
         "CompletableFuture#isCompletedExceptionally",
         "Task#isDone",
+        "Task#isCancelled",
         "ForkJoinTask#isCompletedNormally",
         "ForkJoinTask#isCompletedAbnormally"
       })
@@ -160,6 +161,16 @@ public final class WaitHooks {
     @OnMethodExit
     public static void exit(@This Object future, @Return Enum<?> state) {
       LookAtFuture.exit(future, !state.name().equals("RUNNING"));
+    }
+  }
+
+  @Hook(
+      in = {TASK, FORKED},
+      method = "cancel")
+  public static final class CancelTask {
+    @OnMethodEnter
+    public static void enter(@This Future<?> task) {
+      Tasks.cancel(task);
     }
   }
 
@@ -202,7 +213,7 @@ public final class WaitHooks {
   public static final class JoinForked {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
-      if (Outcomes.isDone(task) && !task.isCancelled() && !(thrown instanceof TimeoutException)) {
+      if (Outcomes.isDone(task) && (!task.isCancelled() || Outcomes.hasCanceller(task)) && !(thrown instanceof TimeoutException)) {
         // A completer fails with its first part, and waits for no other.
         if (thrown instanceof ExecutionException && !(task instanceof CountedCompleter)) {
           Parts.failAll(task);

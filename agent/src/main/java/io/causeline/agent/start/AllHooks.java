@@ -1,5 +1,6 @@
 package io.causeline.agent.start;
 
+import io.causeline.agent.effects.RxHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
@@ -89,6 +90,7 @@ public final class AllHooks {
           CatsHooks.class,
           ZioHooks.class,
           ReactorHooks.class,
+          RxHooks.class,
           CoroutineHooks.class,
           GrpcHooks.class,
           GrpcCancelHooks.class,

@@ -11,6 +11,7 @@ public final class Framework {
           "org.",
           "jdk.",
           "io.grpc.",
+          "io.reactivex.",
           "play.",
           "sun.",
           "com.",

@@ -19,6 +19,7 @@ enum Artifact {
   CATS(Library.CATS, "cats."),
   ZIO(Library.ZIO, "zio."),
   REACTOR(Library.REACTOR, "reactor."),
+  RXJAVA(Library.RXJAVA, "io.reactivex."),
   COROUTINES(Library.COROUTINES, "kotlin"),
   FRAMEWORK(null, "");
 

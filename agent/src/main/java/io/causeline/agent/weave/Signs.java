@@ -152,6 +152,8 @@ public final class Signs {
                   "zio.Scope$ReleaseMap$unsafe$$anon$3",
                   "zio.Scope$Running !zio.Scope$ReleaseMap$unsafe$$anon$7"),
               entry("reactor.", "reactor.core.publisher.Flux"),
+              entry("io.reactivex.", "io.reactivex.Scheduler"),
+              entry("io.reactivex.rxjava3.", "io.reactivex.rxjava3.core.Scheduler"),
               entry("kotlin.", "kotlin.coroutines.Continuation"),
               entry("kotlinx.", "kotlinx.coroutines.Job"),
               // gRPC

@@ -74,11 +74,6 @@ public final class Libraries {
     return className.startsWith("org.eclipse.jetty.util.thread.");
   }
 
-  /** Whether its callbacks keep its own books, as the JDK's and an I/O library's do. */
-  static boolean isPlumbing(String className) {
-    return Framework.startsWithAny(className, PLUMBING);
-  }
-
   public static boolean hasFibers(String className) {
     return Framework.startsWithAny(className, FIBERS);
   }

@@ -28,7 +28,6 @@ public final class LibraryTasks {
   }
 
   private static final int DEPTH_MAX = 8;
-  private static final int HOLDERS_MAX = 3;
 
   /**
    * What a task's class shows.
@@ -70,34 +69,14 @@ public final class LibraryTasks {
   }
 
   /**
-   * Whether a future's callback is a library's that holds nothing of the application's. It then
-   * tells the application nothing, as one does that counts the calls that are open.
+   * Whether a future's callback is the JDK's or an I/O library's own, such as one that counts the
+   * calls that are open. An unknown library's may keep the result for the application.
    */
   public static boolean keepsOwnBooks(@Nullable Object function) {
     Object code = function == null ? null : Authors.innermost(function);
-    Class<?> type = code == null ? null : code.getClass();
-    if (code == null || type == null || TaskOrigins.isProxy(type)) {
-      return false;
-    }
-    Whose whose = Whose.of(type);
-    return whose == Whose.LISTED
-        ? Libraries.isPlumbing(type.getName())
-        : whose == Whose.UNKNOWN && !holdsOwn(code, HOLDERS_MAX);
-  }
-
-  private static boolean holdsOwn(Object holder, int depthLeft) {
-    for (StoredField field : LAYOUTS.get(holder.getClass()).fixed) {
-      Object held = field.in(holder);
-      Whose whose = held == null ? Whose.LISTED : Whose.of(held.getClass());
-      if (whose == Whose.OWN
-          || (held != null
-              && whose == Whose.UNKNOWN
-              && depthLeft > 1
-              && holdsOwn(held, depthLeft - 1))) {
-        return true;
-      }
-    }
-    return false;
+    return code != null
+        && !TaskOrigins.isProxy(code.getClass())
+        && TaskOrigins.originOfTask(code) == TaskOrigins.Origin.LIBRARY;
   }
 
   /** The task inside the wrappers of the JDK, the framework and Guava. */

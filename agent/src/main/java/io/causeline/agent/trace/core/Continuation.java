@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.core;
 
+import java.util.function.BooleanSupplier;
 import io.causeline.agent.trace.AskReply;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
@@ -88,6 +89,9 @@ public final class Continuation {
 
   /** Whether it has sent, written or waited since a fiber last reset this. A set-up is none. */
   public boolean hasActed;
+
+  /** Says whether the wait that it is recording could have been interrupted, and so is no act. */
+  public @Nullable BooleanSupplier isWaitInterruptible;
 
   /** Whether it has sent a message of the application's, or has run a callback of its own. */
   boolean reachedApplication;
@@ -394,6 +398,10 @@ public final class Continuation {
     }
   }
 
+  void noteWait() {
+    hasActed = hasActed || isWaitInterruptible == null || !isWaitInterruptible.getAsBoolean();
+  }
+
   /** See {@link SetUp#request}. */
   long request() {
     return setUp == null ? 0 : setUp.request;
@@ -585,6 +593,7 @@ public final class Continuation {
       holdsReply = false;
       bare = false;
       ranInside = null;
+      isWaitInterruptible = null;
       task = null;
       librarysTask = null;
       oweNoReply();

@@ -67,6 +67,13 @@ public final class OneThread {
     BY_FACTORY.update(threadFactory, none -> new OneThread(null, true));
   }
 
+  /** Notes that two things which stand for {@link Workers} are the same one's. */
+  public static void noteOneWorker(Object one, Object other) {
+    OneThread tasks = new OneThread(null, true);
+    BY_WORKER.update(one, none -> tasks);
+    BY_WORKER.update(other, none -> tasks);
+  }
+
   /** Notes the thread of a new {@code java.util.Timer}. */
   public static void registerTimer(Object thread) {
     register(thread, true);

@@ -31,6 +31,9 @@ public final class Outcomes {
   /** For the JDK's futures, when their class was loaded too early to be given the fields. */
   private static final IdentityTable<Beside> TABLE = new IdentityTable<>();
 
+  /** Who has cancelled a task. Its own note still holds its set-up. */
+  private static final IdentityTable<Completion> CANCELLERS = new IdentityTable<>();
+
   /** The fields that such a future lacks. */
   private static final class Beside implements Noted {
     private final AtomicReference<@Nullable Object> outcome = new AtomicReference<>();
@@ -137,11 +140,15 @@ public final class Outcomes {
 
   /** The agent's own look, which is no wait. */
   public static boolean isDone(Future<?> future) {
+    return ask(future, Future::isDone);
+  }
+
+  private static boolean ask(Future<?> future, Predicate<Future<?>> question) {
     Frames stack = Frames.withLane();
     boolean wasLooking = stack.isLooking;
     stack.isLooking = true;
     try {
-      return future.isDone();
+      return question.test(future);
     } finally {
       stack.isLooking = wasLooking;
     }
@@ -154,11 +161,23 @@ public final class Outcomes {
         : future instanceof AtomicReference ? Promises.completionOf(future) : ofTask(future);
   }
 
-  /** A task that was cancelled has no result to come after. */
+  /** Notes a call that is about to cancel a task, unless that ends first. */
+  public static void cancel(Object task, Completion own) {
+    CANCELLERS.update(task, rival -> rival == null ? own : against(rival, own));
+  }
+
+  public static boolean hasCanceller(Object task) {
+    return !CANCELLERS.isEmpty() && CANCELLERS.get(task) != null;
+  }
+
+  /** A task that was cancelled has no result, and its end is that call. */
   private static @Nullable Completion ofTask(Object task) {
     Object note = get(task);
+    if (hasCanceller(task) && ask((Future<?>) task, Future::isCancelled)) {
+      return CANCELLERS.get(task);
+    }
     return note instanceof Completion
-            || (task instanceof Future<?> done && isDone(done) && !done.isCancelled())
+            || (task instanceof Future<?> done && isDone(done) && !ask(done, Future::isCancelled))
         ? meaningOf(task, note)
         : null;
   }

@@ -22,6 +22,7 @@ public enum Library {
   CATS("cats-effect"),
   ZIO("ZIO"),
   REACTOR("Reactor"),
+  RXJAVA("RxJava"),
   COROUTINES("Kotlin's coroutines");
 
   private final String artifact;

@@ -62,7 +62,7 @@ public final class Looks {
     if (note == null
         ? !Outcomes.needsNote(future)
         : note == Outcomes.NO_PAST
-            || note instanceof SetUp
+            || (note instanceof SetUp && !Outcomes.hasCanceller(future))
             || (note instanceof Completion sends && sends.pastless)) {
       return false;
     }

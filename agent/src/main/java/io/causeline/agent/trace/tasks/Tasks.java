@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.Adapter;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Noted;
@@ -258,6 +259,20 @@ public final class Tasks {
     if (!(task instanceof Future<?> future && Outcomes.isDone(future))) {
       frame.continuation.beforeCompleting(task);
       add(Outcomes.noted(task), Completion.send(frame, result));
+    }
+  }
+
+  /** Notes that the running code cancels a task. Nobody else looks at a listed library's own. */
+  public static void cancel(Future<?> task) {
+    if (!Frames.isThreadIdle()
+        && Whose.of(LibraryTasks.unwrap(task).getClass()) != Whose.LISTED
+        && !Outcomes.isDone(task)
+        && Frames.current().top().hasPast()) {
+      if (Outcomes.noted(task).causelineMaker() == 0) {
+        // A task that was never given to a pool has no maker yet, and reads would pass it over.
+        Waits.made(task);
+      }
+      Outcomes.cancel(task, Completion.send(Frames.current().top(), null));
     }
   }
 

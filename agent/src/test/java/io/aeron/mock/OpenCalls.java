@@ -1,0 +1,15 @@
+package io.aeron.mock;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Stands for a listed I/O library, which counts its calls and tells the application nothing. */
+public final class OpenCalls {
+  private static final LongAdder ENDED = new LongAdder();
+
+  private OpenCalls() {}
+
+  public static void count(CompletableFuture<String> call) {
+    var unused = call.whenComplete((result, failure) -> ENDED.increment());
+  }
+}
