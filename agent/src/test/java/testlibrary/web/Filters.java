@@ -1,10 +1,9 @@
 package testlibrary.web;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import testlibrary.Workers;
 
 /** The part of an unknown library that runs inside its pool's tasks. */

@@ -1,13 +1,13 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.code.Callers;
-import java.util.function.BooleanSupplier;
+import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,8 @@ final class Deeds implements BooleanSupplier {
   @Override
   public boolean getAsBoolean() {
     return isInterruptible()
-        && Callers.first(type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
+        && Callers.first(
+                type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
             .filter(type -> Whose.of(type) == Whose.LISTED)
             .isPresent();
   }

@@ -25,7 +25,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountedCompleter;
 import java.util.concurrent.ExecutionException;
@@ -213,7 +212,9 @@ public final class WaitHooks {
   public static final class JoinForked {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
-      if (Outcomes.isDone(task) && (!task.isCancelled() || Outcomes.hasCanceller(task)) && !(thrown instanceof TimeoutException)) {
+      if (Outcomes.isDone(task)
+          && (!task.isCancelled() || Outcomes.hasCanceller(task))
+          && !(thrown instanceof TimeoutException)) {
         // A completer fails with its first part, and waits for no other.
         if (thrown instanceof ExecutionException && !(task instanceof CountedCompleter)) {
           Parts.failAll(task);

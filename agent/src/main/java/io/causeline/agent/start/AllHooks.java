@@ -1,9 +1,9 @@
 package io.causeline.agent.start;
 
-import io.causeline.agent.effects.RxHooks;
 import io.causeline.agent.effects.CatsHooks;
 import io.causeline.agent.effects.CoroutineHooks;
 import io.causeline.agent.effects.ReactorHooks;
+import io.causeline.agent.effects.RxHooks;
 import io.causeline.agent.effects.ZioHooks;
 import io.causeline.agent.grpc.GrpcCancelHooks;
 import io.causeline.agent.grpc.GrpcHooks;

@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.core;
 
-import java.util.function.BooleanSupplier;
 import io.causeline.agent.trace.AskReply;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
@@ -20,6 +19,7 @@ import io.causeline.recorder.base.Sites;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

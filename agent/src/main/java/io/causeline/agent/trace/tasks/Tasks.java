@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.Adapter;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.code.TaskOrigins.Origin;
+import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.BareRuns;
 import io.causeline.agent.trace.core.Callback;
 import io.causeline.agent.trace.core.Completion;
