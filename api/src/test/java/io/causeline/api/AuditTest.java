@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Author;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -138,6 +139,21 @@ class AuditTest {
     assertThat(client.audit("docks", Long.MAX_VALUE, 500)).hasSize(9);
     assertThat(client.audit("docks", 5, 2)).map(AuditEntry::number).containsExactly(4L, 3L);
     assertThat(client.sets().history("docks").get(1).by()).isEqualTo("ana");
+  }
+
+  @Test
+  void whoFoundedAClusterIsRecordedThoughTheMonitorStopsAtOnce(@TempDir Path other) throws Exception {
+    try (TestMonitor first = new TestMonitor(other, List.of())) {
+      first.ledger().note(new Author("ana", null, null, null, null), "monitors init", "");
+    }
+    try (TestMonitor again = new TestMonitor(other)) {
+      while (again.ledger().archive().audit(null, Long.MAX_VALUE, 1).isEmpty()) {
+        Thread.sleep(20);
+      }
+      assertThat(again.ledger().archive().audit(null, Long.MAX_VALUE, 9))
+          .map(AuditEntry::by)
+          .containsExactly("ana");
+    }
   }
 
   @Test

@@ -118,7 +118,7 @@ public interface Ledger extends Changes, AutoCloseable {
 
   /**
    * Adds to {@link StoredFindings#audit} what was asked while the ledger could store nothing, as
-   * soon as it can. It is lost if this monitor stops first.
+   * soon as it can. It outlasts a restart.
    */
   void note(Author author, String action, String detail);
 

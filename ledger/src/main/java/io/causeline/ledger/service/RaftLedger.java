@@ -121,8 +121,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   /** The latest state from the replica or the observer. It has every write that was answered. */
   private final AtomicReference<Store.Summary> latest = new AtomicReference<>();
 
-  /** They wait until this monitor is ready. */
-  private final Set<Command.Noted> notes = ConcurrentHashMap.newKeySet();
+  private final OwedNotes notes;
 
   private volatile long readyAtNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
 
@@ -167,6 +166,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     renewal = credentials == null ? null : new Renewal(credentials, config.self().ledgerAddress());
     this.config = config;
     folder = new DataFolder(config.dir(), limits);
+    notes = new OwedNotes(folder, config.dir());
     views = new Views(config.founders());
     replica = new Replica(folder, this::onStored);
     peers = new PeerCalls(tls, Format.CURRENT);
@@ -669,10 +669,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     if (problem == null) {
       readyAtNanos = System.nanoTime();
       tellRoom(voters);
-      for (Command.Noted noted : List.copyOf(notes)) {
-        notes.remove(noted);
-        var unused = enqueue(Codec.write(noted), Urgency.NOW);
-      }
+      notes.send(json -> enqueue(json, Urgency.NOW));
     }
     String before = view().health().problem();
     if (!Objects.equals(problem, before)) {
