@@ -50,6 +50,7 @@ class GateTestsIT {
 
         static ActorSystem system;
         static ActorRef cart;
+        static volatile int splits;
 
         @BeforeAll static void start() {
           system = ActorSystem.create("shop", com.typesafe.config.ConfigFactory.defaultReference());
@@ -93,7 +94,7 @@ class GateTestsIT {
         }
 
         @Test void leavesAfterOneOfTwo() {
-          cart.tell(new Split(1), null);
+          cart.tell(new Split(++splits), null);
           add(2);
         }
 

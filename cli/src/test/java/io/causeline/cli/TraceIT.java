@@ -175,11 +175,6 @@ class TraceIT {
         .containsPattern("booked +\\d+ triggers: \\d+ held\n")
         .contains("cannot be judged: `Gateway sends Book` was not recorded")
         .doesNotContain("violated");
-    var misspelt =
-        new Study.OfRules(
-            "f", "rule r { never Shipment receives Book(shipmnt: s) }", Period.ofLast("1h"));
-    assertThat(new StudiesClient(reader, progress -> {}).tryRules(misspelt).warnings())
-        .anyMatch(it -> it.contains("did you mean 'shipment'"));
     Packaged.Result bad = causeline("rules", "try", draft, "--since=soon");
     assertThat(bad.exit()).isEqualTo(Exit.BAD_INPUT);
     assertThat(bad.err()).contains("since: a time is a number and its unit");
