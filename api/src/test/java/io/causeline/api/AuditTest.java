@@ -1,11 +1,11 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Author;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.AuditEntry;
+import io.causeline.ledger.Author;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
@@ -142,7 +142,8 @@ class AuditTest {
   }
 
   @Test
-  void whoFoundedAClusterIsRecordedThoughTheMonitorStopsAtOnce(@TempDir Path other) throws Exception {
+  void whoFoundedAClusterIsRecordedThoughTheMonitorStopsAtOnce(@TempDir Path other)
+      throws Exception {
     try (TestMonitor first = new TestMonitor(other, List.of())) {
       first.ledger().note(new Author("ana", null, null, null, null), "monitors init", "");
     }
