@@ -125,14 +125,14 @@ object StrangersApp {
     val (reactors, rxs) = (Schedulers.parallel.createWorker(), Rx.computation.createWorker())
     val (newThread, loop) = (Rx.newThread.createWorker(), shared.withNoPast(new OwnPool(1)))
     val (parallel, elastic) = (Schedulers.newParallel("one", 1), Schedulers.newBoundedElastic(1, 9, "one"))
-    val (mixed, delays) = (Rx.computation.createWorker(), Iterator(0L, 1L))
+    val (mixed, delays) = (Rx.computation.createWorker(), Iterator(false, true))
     val serial = List(
       Hop("reactor-worker")(reactors.schedule(_)),
       Hop("reactor-single")(Schedulers.single.schedule(_)),
       Hop("reactor-parallelOfOne")(parallel.schedule(_)),
       Hop("reactor-elasticOfOne")(elastic.schedule(_)),
       Hop("rx3-worker")(rxs.schedule(_)),
-      Hop("rx3-workerWithDelays")(mixed.schedule(_, delays.next(), MILLISECONDS)),
+      Hop("rx3-workerWithDelays")(work => if (delays.next()) mixed.schedule(work, 1, MILLISECONDS) else mixed.schedule(work)),
       Hop("rx3-newThread")(newThread.schedule(_)),
       Hop("rx3-single")(Rx.single.scheduleDirect(_)),
       Hop("unlisted-eventLoop")(loop.execute),
