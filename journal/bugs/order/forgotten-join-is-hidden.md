@@ -6,8 +6,10 @@
 
 **Cause.** Those ends took the whole past of each child that had ended. But they would have interrupted a slower child, and the answer would then have raced with the release.
 
-**Fix.** Such an end promises only that its children do nothing more. So it takes each one's past as of its last send, or its last wait that could not be interrupted (`Deeds`).
-A child's own sends and its finalizers' waits are ordered in every timing, and stay so. An answer that it merely got is not.
+**Fix.** Such an end takes only each child's `Deeds`: its past up to its first wait that could have been interrupted, or as of anything later that could not be, such as a finalizer's send or wait.
+
+At first every send counted. But a send carries all that came before it, so a child that told an auditor after its answer hid the race again (forgotten-join-with-a-send-is-hidden).
+That send is itself only made if the child is quick, so it is now left out, as it was in 0.8.0.
 
 | Option | Why not |
 |---|---|
@@ -17,11 +19,11 @@ A child's own sends and its finalizers' waits are ordered in every timing, and s
 An answer that is back before ZIO has suspended the fiber is read at once. That counts as interruptible too, if ZIO is the reader: without it, the find still missed one flow in 40.
 `fromCompletionStage` makes that read where it cannot be interrupted, so a stage that is complete before it is asked for stays ordered.
 
-A child that gets the answer and then sends something still orders that answer, as a join would. So does an explicit `interrupt`.
+A finalizer that sends still orders the answers before it, and so does an explicit `interrupt`. ZIO 2.0's parents join even the children that have ended, so there the race stays hidden, as it always was.
 
 **cats-effect is unchanged.** The tester's fifth flow used `IO.fromFuture` under `Supervisor(await = false)`. That wait cannot be cancelled, so the supervisor's end does wait for the answer.
 The find now has that flow with a quick and a slow answer, and both must hold. A cancelable wait there is still ordered if it happens to end first, as it is under `background`.
 
-**Tests.** `zio-forgottenJoin-*` in `LibrariesIT.waitsAreNeverRaces`; `lab/finds/run forgotten-join-is-hidden`.
+**Tests.** `zio-forgottenJoin-*` in `LibrariesIT.waitsAreNeverRaces`; `lab/finds/run forgotten-join-is-hidden forgotten-join-with-a-send-is-hidden`.
 
 **Cost.** Two small objects for each fiber of ZIO.

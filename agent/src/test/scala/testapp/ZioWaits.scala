@@ -86,7 +86,7 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
     for ((name, end) <- ends; isSure <- List(false, true)) shared.play(s"zio-forgottenJoin-$name-$isSure") {
       val (heard, ended) = (new Marks(shared), new java.util.concurrent.Semaphore(0))
       val answer = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(Promise.make[Nothing, Int]).getOrThrow())
-      val await = all(ZIO.attempt(heard.add()), answer.await, ZIO.attempt(ended.release()))
+      val await = all(ZIO.attempt(heard.add()), answer.await, ZIO.attempt(shared.mark()), ZIO.attempt(ended.release()))
       val child = (if (isSure) await.uninterruptible else await).ensuring(ZIO.unit)
       shared.step(launch(all(end(child, all(blocking(ended.acquire()), sleep(30))), blocking(heard.add()))))
       val asked = heard.next()
@@ -102,7 +102,7 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
     for ((name, isSure, await) <- quickWaits) shared.play(s"zio-forgottenJoin-quick-$name") {
       val (heard, ended, answer) = (new Marks(shared), new java.util.concurrent.Semaphore(0), new CompletableFuture[Int])
       val answered = shared.step { val note = shared.mark(); answer.complete(1); note }
-      val child = all(await(answer), ZIO.attempt(ended.release()))
+      val child = all(ZIO.attempt(shared.mark()), await(answer), ZIO.attempt(ended.release()))
       shared.step(launch(all(ends.head._2(child, all(blocking(ended.acquire()), sleep(30))), blocking(heard.add()))))
       if (isSure) Claims.before(answered, heard.next()) else Claims.notBefore(answered, heard.next())
     }

@@ -1,29 +1,42 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.code.Callers;
-import io.causeline.agent.trace.code.Whose;
-import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.core.Continuation;
-import io.causeline.agent.trace.core.Folds;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Frames;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-
+import java.util.function.IntSupplier;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.code.Callers;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Folds;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Completion;
 /**
- * What a fiber of ZIO has done, as against what it has only waited for. A parent's or a scope's end
- * would have interrupted such a wait. So it promises that the fiber does nothing more, and not that
- * the answer has come.
+ * The part of a ZIO fiber's past that a parent's or a scope's end is sure to follow. Such an end
+ * interrupts the fiber. So a wait that can be interrupted is left out, and so is what the fiber does
+ * only if that wait has ended by itself.
  */
-final class Deeds implements BooleanSupplier {
+final class Deeds implements Continuation.Witness {
   /** The bit of a fiber's flags that says that it can be interrupted. */
   private static final int INTERRUPTIBLE = 1;
 
-  private final IntSupplier flags;
+  /** Who records the next wait. */
+  enum Waiter {
+    /** The application's code, or ZIO's, which reads a future that is complete already. */
+    ANYBODY,
+    FIBER,
+    /** An end of its own takes the deeds of its members. */
+    GROUP
+  }
 
-  /** Its past after its latest send, or its latest wait that could not be interrupted. */
+  private final IntSupplier flags;
   private volatile @Nullable Completion past;
+
+  /** Whether the fiber's past as it is now has yet to take the place of that. */
+  private boolean isDue;
+
+  /** Whether it has had a wait that could have been interrupted. */
+  private boolean hasWaited;
+
+  private Waiter waiter = Waiter.ANYBODY;
 
   /** A new fiber has its maker's, since it may end a scope in that one's place. */
   Deeds(IntSupplier flags) {
@@ -32,34 +45,60 @@ final class Deeds implements BooleanSupplier {
     past = makers == null ? null : makers.soFar();
   }
 
-  /** Those of the running fiber, if it has any and this frame is its own. */
+  /** Those of the fiber whose run this frame is, if it has any. */
   static @Nullable Deeds in(Frame frame) {
-    return frame.continuation.isWaitInterruptible instanceof Deeds deeds ? deeds : null;
+    return frame.continuation.witness instanceof Deeds deeds ? deeds : null;
   }
 
-  boolean isInterruptible() {
+  @Override
+  public void beforeAct() {
+    isDue |= !hasWaited || !isInterruptible();
+  }
+
+  @Override
+  public void beforeWait() {
+    if (waiter == Waiter.GROUP) {
+      return;
+    } else if (isInterruptible() && (waiter == Waiter.FIBER || isZioReading())) {
+      var unused = soFar();
+      hasWaited = true;
+    } else {
+      isDue = true;
+    }
+  }
+
+  private boolean isInterruptible() {
     return (flags.getAsInt() & INTERRUPTIBLE) != 0;
   }
 
-  /**
-   * Whether ZIO itself reads a future that was quick, where it would otherwise have suspended the
-   * fiber. The application's own blocking call cannot be interrupted.
-   */
-  @Override
-  public boolean getAsBoolean() {
-    return isInterruptible()
-        && Callers.first(
-                type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
-            .filter(type -> Whose.of(type) == Whose.LISTED)
-            .isPresent();
+  /** The application's own blocking call cannot be interrupted. */
+  private static boolean isZioReading() {
+    return Callers.first(type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
+        .filter(type -> Whose.of(type) == Whose.LISTED)
+        .isPresent();
+  }
+
+  /** Runs something that records waits of this kind, for the fiber of this frame if it has one. */
+  static void waitAs(Waiter waiter, Frame frame, Runnable waits) {
+    Deeds deeds = in(frame);
+    if (deeds == null) {
+      waits.run();
+      return;
+    }
+    Waiter outer = deeds.waiter;
+    deeds.waiter = waiter;
+    try {
+      waits.run();
+    } finally {
+      deeds.waiter = outer;
+    }
   }
 
   /** Call it from the fiber's own run. */
   @Nullable Completion soFar() {
-    Continuation run = Frames.current().top().continuation;
-    if (run.hasActed) {
+    if (isDue) {
+      isDue = false;
       past = Results.ownPast();
-      run.hasActed = false;
     }
     return past;
   }
@@ -69,8 +108,10 @@ final class Deeds implements BooleanSupplier {
     return past;
   }
 
-  /** Adds those of fibers that have ended under it. */
+  /** Adds those of fibers that have ended under it. After a wait, they would bring that along. */
   void add(@Nullable Completion others) {
-    past = Folds.shorten(Completion.both(others, past), null);
+    if (!hasWaited) {
+      past = Folds.shorten(Completion.both(others, past), null);
+    }
   }
 }

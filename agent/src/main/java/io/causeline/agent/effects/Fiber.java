@@ -103,7 +103,7 @@ public final class Fiber {
       wokenBy = null;
     }
     Frame frame = Continuation.begin(setUp == null ? SetUp.unknown() : setUp, woken, null, null);
-    frame.continuation.isWaitInterruptible = deeds;
+    frame.continuation.witness = deeds;
     Run run = new Run(this, RUNNING.get(), frame);
     latest = run;
     RUNNING.set(run);
@@ -199,15 +199,16 @@ public final class Fiber {
       Results.take(Completion.UNKNOWN);
       return;
     }
-    boolean hasActed = frame.continuation.hasActed;
     Deeds deeds = run.fiber.deeds;
+    if (deeds != null) {
+      Deeds.waitAs(Deeds.Waiter.FIBER, frame, deeds::beforeWait);
+    }
     Completion past = isInSequence ? frame.pastSoFar() : null;
     Continuation.end(frame);
     run.frame = Continuation.begin(giver);
     if (past != null) {
       Waits.follow(run.frame, past);
     }
-    run.frame.continuation.isWaitInterruptible = deeds;
-    run.frame.continuation.hasActed = hasActed || (deeds != null && !deeds.isInterruptible());
+    run.frame.continuation.witness = deeds;
   }
 }

@@ -58,13 +58,9 @@ final class Group {
       return;
     }
     Frame frame = Frames.current().top();
-    boolean hasActed = frame.continuation.hasActed;
+    Deeds.waitAs(Deeds.Waiter.GROUP, frame, ended::joined);
     Deeds deeds = Deeds.in(frame);
-    // The members' deeds become its own, and nothing else that it has waited for.
-    frame.continuation.hasActed = true;
-    ended.joined();
     if (deeds != null) {
-      frame.continuation.hasActed = hasActed;
       deeds.add(ended.fold());
     }
   }

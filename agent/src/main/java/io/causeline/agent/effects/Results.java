@@ -35,16 +35,7 @@ final class Results {
   static void take(@Nullable Completion past) {
     if (past != null) {
       Frame frame = Frames.current().top();
-      Continuation run = frame.continuation;
-      if (run.isWaitInterruptible instanceof Deeds deeds && deeds.isInterruptible()) {
-        boolean hasActed = run.hasActed;
-        // This spares the search for who is reading.
-        run.hasActed = true;
-        Waits.join(frame, past);
-        run.hasActed = hasActed;
-      } else {
-        Waits.join(frame, past);
-      }
+      Deeds.waitAs(Deeds.Waiter.FIBER, frame, () -> Waits.join(frame, past));
     }
   }
 

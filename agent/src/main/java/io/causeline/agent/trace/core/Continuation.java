@@ -87,11 +87,8 @@ public final class Continuation {
 
   public boolean gaveTask;
 
-  /** Whether it has sent, written or waited since a fiber last reset this. A set-up is none. */
-  public boolean hasActed;
-
-  /** Says whether the wait that it is recording could have been interrupted, and so is no act. */
-  public @Nullable BooleanSupplier isWaitInterruptible;
+  /** Null unless it is a run of a fiber that keeps an account of its own. */
+  public @Nullable Witness witness;
 
   /** Whether it has sent a message of the application's, or has run a callback of its own. */
   boolean reachedApplication;
@@ -109,6 +106,13 @@ public final class Continuation {
 
   /** The ends of the application's callbacks that have run inside this one, a library's. */
   private @Nullable Completion ranInside;
+
+  /** Is told of a run's events, just before each is recorded. */
+  public interface Witness {
+    void beforeAct();
+
+    void beforeWait();
+  }
 
   public Continuation(Frame frame) {
     this.frame = frame;
@@ -398,8 +402,17 @@ public final class Continuation {
     }
   }
 
-  void noteWait() {
-    hasActed = hasActed || isWaitInterruptible == null || !isWaitInterruptible.getAsBoolean();
+  /** Notes that it is about to send a message, or to write to another service. */
+  public void beforeAct() {
+    if (witness != null) {
+      witness.beforeAct();
+    }
+  }
+
+  void beforeWait() {
+    if (witness != null) {
+      witness.beforeWait();
+    }
   }
 
   /** See {@link SetUp#request}. */
@@ -593,7 +606,7 @@ public final class Continuation {
       holdsReply = false;
       bare = false;
       ranInside = null;
-      isWaitInterruptible = null;
+      witness = null;
       task = null;
       librarysTask = null;
       oweNoReply();
@@ -601,7 +614,6 @@ public final class Continuation {
     passedOn = false;
     gaveTask = false;
     reachedApplication = false;
-    hasActed = false;
   }
 
   private boolean isScalas() {

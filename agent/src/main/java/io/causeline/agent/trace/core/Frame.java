@@ -592,8 +592,9 @@ public final class Frame extends OwnCarrier {
       continuation.reachedApplication = true;
       continuation.beforeHandingOn();
     }
-    continuation.hasActed |=
-        content != BuiltIn.COMPLETION && content != BuiltIn.CALLBACK && content != BuiltIn.TASK;
+    if (content != BuiltIn.COMPLETION && content != BuiltIn.CALLBACK && content != BuiltIn.TASK) {
+      continuation.beforeAct();
+    }
     open();
     Object recorded = applications ? content : MessageClasses.asRecorded(content);
     Node.recorder()

@@ -167,7 +167,7 @@ public final class Waits {
       Frame frame, Object message, long record, long tick, String thread, boolean causes) {
     Recorder recorder = Node.recorder();
     Context context = frame.context;
-    frame.continuation.noteWait();
+    frame.continuation.beforeWait();
     boolean root = Stamps.hasNoPast(record, tick);
     if (root) {
       recorder.root(context, thread, message);

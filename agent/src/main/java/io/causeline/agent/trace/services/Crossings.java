@@ -21,7 +21,7 @@ public final class Crossings {
       Frame frame, Transport transport, @Nullable String place, long requestClock, OwnCarrier out) {
     if (frame.isRecorded()) {
       frame.untouchedRequest = false;
-      frame.continuation.hasActed = true;
+      frame.continuation.beforeAct();
       frame.open();
       Context context = frame.context;
       Node.recorder().crossings().write(context, transport, place, requestClock);
