@@ -1,18 +1,19 @@
 package io.causeline.agent.effects;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntSupplier;
-import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.code.Callers;
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.Frame;
-import io.causeline.agent.trace.core.Folds;
-import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Folds;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The part of a ZIO fiber's past that a parent's or a scope's end is sure to follow. Such an end
- * interrupts the fiber. So a wait that can be interrupted is left out, and so is what the fiber does
- * only if that wait has ended by itself.
+ * interrupts the fiber. So a wait that can be interrupted is left out, and so is what the fiber
+ * does only if that wait has ended by itself.
  */
 final class Deeds implements Continuation.Witness {
   /** The bit of a fiber's flags that says that it can be interrupted. */
@@ -73,7 +74,8 @@ final class Deeds implements Continuation.Witness {
 
   /** The application's own blocking call cannot be interrupted. */
   private static boolean isZioReading() {
-    return Callers.first(type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
+    return Callers.first(
+            type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
         .filter(type -> Whose.of(type) == Whose.LISTED)
         .isPresent();
   }

@@ -3,7 +3,6 @@ package io.causeline.agent.effects;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
-import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;

@@ -19,7 +19,6 @@ import io.causeline.recorder.base.Sites;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
