@@ -20,6 +20,10 @@ Files are still copied when the disk can spare that without the archive's giving
 | 356 MB databases, archives of 111 MB | Two archives emptied | All kept; it served after 25 s |
 | 365 MB, read at 30 MB a second | No leader after 200 s | It served after about 75 s, and all archives were kept |
 
-**What is left.** A monitor that has lost its database, or lacks much new data, still takes room from its archive. At most two voters can be in that state while reports are safe, so three copies of a slice leave one. With `--archive-copies 2`, two such monitors at once can drop both.
+**Where room still lacks.** A monitor that gains a vote, has lost its database or lacks much new data takes room from its archive.
+
+- A damaged store goes first, once a whole one is on offer.
+- An open archive then takes no copies, so the others fetch what only such archives hold. It drops once a count finds nothing left to fetch. That gives turns with no lock: whichever counts later sees that the other is about to drop. It waits 2 minutes at most, since no count ends while the cluster is down.
+- The archive of a monitor that has no ledger is closed, and drops with no such count. That takes a voter that is far behind, or whose room something else has taken. At most two can be so while reports are safe, so three copies of a slice leave one.
 
 Volumes are dropped whole, and had up to 256 MB however small the archive was. New ones have a sixteenth of what it holds, and 8 MB at least.

@@ -130,10 +130,11 @@ class DiskTest {
   void aClaimOfRoomStandsForAsLongAsTheRoomLacks() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
       cluster.stop(2);
-      cluster.wipe(2);
+      TestCluster.damage(cluster.dir(2), file -> file.toString().contains("MANIFEST"));
       cluster.freeBytes.put(2, 4L << 20);
       cluster.start(2);
       cluster.awaitProblem(2, "MB free for a copy of the database");
+      assertThat(cluster.dir(2).resolve("damaged")).as("it goes before slices").isEmptyDirectory();
 
       long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(12);
       cluster.await(

@@ -250,6 +250,11 @@ public final class Archive {
     }
   }
 
+  /** The next new slice begins a volume. */
+  public void endVolume() {
+    ofNewSlices = null;
+  }
+
   /** Stores another monitor's copy, unless one with all its pieces is here. */
   public void addFetched(Stored.Head head, SliceKeys keys, Content content) throws IOException {
     if (head.lastSlice() < keepsFrom() || hasSound(head, node -> !head.lacking().contains(node))) {

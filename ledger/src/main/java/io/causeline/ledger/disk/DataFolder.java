@@ -174,6 +174,14 @@ public final class DataFolder implements AutoCloseable {
     sync(dir);
   }
 
+  /** Gives up the files of a store that was set aside. The folder still counts as damaged. */
+  public void emptyDamaged() throws IOException {
+    Path damaged = dir.resolve("damaged");
+    if (Files.exists(damaged)) {
+      deleteAllBut(damaged, "", "");
+    }
+  }
+
   /**
    * Keeps a copy of the store, with its group's logs, as a backup. Gives its place, or null if the
    * disk has no room for it.

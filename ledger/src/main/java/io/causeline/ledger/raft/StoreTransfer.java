@@ -123,6 +123,10 @@ public final class StoreTransfer {
         try {
           copy = patches ? replica.copy() : Files.createDirectories(folder.scratch());
           expected = Math.max(0, offer.bytes() - DataFolder.bytesIn(copy));
+          if (!room.canSpare(expected)) {
+            // A whole store is on offer, and old slices are worth more than a damaged one.
+            folder.emptyDamaged();
+          }
           room.expectCopy(expected);
           if (!room.awaitRoomToCopy()) {
             putOff = new PutOff(replica.applied(), System.nanoTime());

@@ -143,6 +143,9 @@ final class ArchiveRepair {
     transfer.tick(now, late);
     boolean isSettled = settledThrough >= presentOfRound;
     hasItsShare |= isSettled || asked.size() == 1;
+    if (hasItsShare) {
+      room.noteSettled();
+    }
     if (latest != null) {
       // The slices that are too new to count have other copies, unless each is stored only once.
       boolean newestAreSafe = config.archiveCopies > 1 || situation.roster().isEmpty();

@@ -15,6 +15,9 @@ final class ArchiveRoom {
   /** From then on the others fetch what only this archive has, and it stores nothing new. */
   private static final long HANDS_OVER_MICROS = Timing.PROMISE / 2;
 
+  /** No count ends while the cluster is down, and it may be down for want of that very room. */
+  private static final long LEDGER_WAITS_MICROS = 12 * Timing.PROMISE;
+
   /** An archive that has grown by this much in a shortage is itself what fills the disk. */
   private static final long GROWTH_BYTES_MAX = 32 << 20;
 
@@ -36,6 +39,10 @@ final class ArchiveRoom {
   /** The most that the archive could take when it last dropped for the disk, if it has. */
   private long capacityAtDrop = Long.MAX_VALUE;
 
+  private boolean owes;
+  private long owesSince;
+  private boolean othersHaveCopies;
+
   private boolean fails;
   private long failedAt;
   private long changes;
@@ -47,7 +54,7 @@ final class ArchiveRoom {
 
   /** Drops what has to go, and returns whether a new slice may be written. */
   boolean make(long now) throws IOException {
-    boolean madeWay = archive.dropOwed();
+    boolean madeWay = mayMakeWay(now) && archive.dropOwed();
     ArchiveFiles.Room room = files.room();
     if (madeWay) {
       capacityAtDrop = archive.bytes() + room.spareBytes();
@@ -85,6 +92,26 @@ final class ArchiveRoom {
     return room.takesWrites() && !handsOver;
   }
 
+  /** Before the ledger gets its room, the others fetch what would have no copy left. */
+  private boolean mayMakeWay(long now) {
+    long owed = files.owedBytes();
+    boolean owesNow = owed > 0 && owed <= archive.bytes();
+    if (owesNow != owes) {
+      owes = owesNow;
+      owesSince = now;
+      othersHaveCopies = false;
+      // Slices that come from now on are too new for the count, and must not go with older ones.
+      archive.endVolume();
+      changes++;
+    }
+    return owes && (othersHaveCopies || now - owesSince >= LEDGER_WAITS_MICROS);
+  }
+
+  /** A count that began after the latest change has found nothing left to fetch. */
+  void noteSettled() {
+    othersHaveCopies = true;
+  }
+
   private boolean costsLittle(ArchiveFiles.Room room) {
     long left = archive.bytes() - Math.max(-room.spareBytes(), archive.oldestBytes());
     return left >= bytesBeforeShortage / 4 * 3
@@ -103,7 +130,7 @@ final class ArchiveRoom {
 
   /** Whether it can take copies from other monitors. */
   boolean takesCopies() {
-    return !isShort && !fails;
+    return !isShort && !fails && !owes;
   }
 
   /** False while writes fail, or a shortage has lasted for more than a moment. */

@@ -142,6 +142,22 @@ class ArchiveCopiesTest {
   }
 
   @Test
+  void twoArchivesThatMakeWayAtOnceFirstHandOverWhatOnlyTheyHave() {
+    var cluster = new ArchiveCluster(4, 2, ROOMY);
+    cluster.pass(110);
+    for (int monitor = 0; monitor < 2; monitor++) {
+      Disk disk = cluster.get(monitor).disk;
+      disk.ledgerWants = disk.capacity - disk.bytes() / 2;
+    }
+
+    cluster.pass(30);
+
+    assertThat(cluster.get(0).disk.owedBytes()).isNotPositive();
+    assertThat(cluster.get(1).disk.owedBytes()).isNotPositive();
+    assertThat(cluster.copies(FIRST, cluster.present - 1)).doesNotContain(0);
+  }
+
+  @Test
   void anArchiveSaysThatItIsStoppedWhileItsDiskFailsOrStaysShort() {
     var cluster = new ArchiveCluster(3, 3, ROOMY);
     cluster.pass(5);
