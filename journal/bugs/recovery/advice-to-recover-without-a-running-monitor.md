@@ -9,3 +9,7 @@
 **Fix.** The port opens before the check, and a refusal from it counts as a sign of life. So do the monitor's heartbeats. While any absent voter shows such a sign, `status` names it and gives no such advice, and `monitors recover` refuses to go without it.
 
 **Test.** `DiskTest.nobodyIsAdvisedOrAllowedToRecoverWithoutAMonitorThatRuns`. **Cost.** A monitor whose disk is dead must be stopped before a recovery without it.
+
+## stranger-blocks-a-recovery
+
+A tester found that this fix refused a recovery without a monitor that ran on another cluster's data, since its heartbeats showed it to be up. One whose last standing was of another cluster now counts as down, whatever else is heard of it. `DiskTest.anotherClustersDataIsNeitherUsedNorOverwritten` and `lab/finds/run stranger-blocks-a-recovery` show it.

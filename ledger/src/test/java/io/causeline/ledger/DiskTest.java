@@ -283,6 +283,12 @@ class DiskTest {
       TestCluster.copy(stranger, cluster.dir(2));
       cluster.start(2);
       cluster.awaitProblem(2, "holds another cluster's data");
+
+      cluster.get(0).askWhoRuns("m2"::equals);
+      cluster.stop(1);
+      cluster.start(1);
+      cluster.recover(0, "recover --without m2`", List.of("m2"));
+      cluster.awaitReady(0, 1);
     }
   }
 

@@ -31,6 +31,9 @@ final class Survey {
   /** The addresses that have answered, though not with their standing. */
   private volatile Set<String> unready = Set.of();
 
+  /** The names of those whose last standing was of another cluster. They count as down. */
+  private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
+
   private volatile Predicate<String> runs = name -> false;
 
   Survey(PeerCalls peers, List<Member> founders) {
@@ -78,6 +81,8 @@ final class Survey {
             .filter(one -> cluster != 0 && one.clusterId() != 0 && one.clusterId() != cluster)
             .toList();
     answers.removeAll(foreign);
+    answers.forEach(one -> ofOtherClusters.remove(one.self().name()));
+    foreign.forEach(one -> ofOtherClusters.add(one.self().name()));
     strangers = describe(foreign, own);
     answers.forEach(this::learnFrom);
     // The other founders are asked only at need, since forty that all ask each other are a load.
@@ -95,7 +100,8 @@ final class Survey {
 
   /** Whether a monitor that gave the last survey no standing is known to be up all the same. */
   boolean isUp(Voter absent) {
-    return unready.contains(absent.address()) || runs.test(absent.name());
+    return !ofOtherClusters.contains(absent.name())
+ && (unready.contains(absent.address()) || runs.test(absent.name()));
   }
 
   /** The names of those of these voters that answer, in the instance that has the vote. */
