@@ -19,6 +19,7 @@ Files are still copied when the disk can spare that without the archive's giving
 |---|---|---|
 | 356 MB databases, archives of 111 MB | Two archives emptied | All kept; it served after 25 s |
 | 365 MB, read at 30 MB a second | No leader after 200 s | It served after about 75 s, and all archives were kept |
+| From 0.8.0 under a light load, 1.3 GB databases (`upgrade-keeps-everything`) | Not run | It served after 81 s. Reports, gaps, a mute, stories and a spool survived, and 1,037 of 1,037 violations were reported |
 
 **Where room still lacks.** A monitor that gains a vote, has lost its database or lacks much new data takes room from its archive.
 
