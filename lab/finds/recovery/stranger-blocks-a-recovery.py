@@ -36,7 +36,9 @@ with Rig() as rig:
     time.sleep(8)
     say("monitor 2 says:", rig.get(2, "status").get("problem"))
     for _ in range(3):
-        done = rig.administer("monitors", "recover", "--without", rig.addresses([0, 1]), only=INTACT)
+        done = rig.administer(
+            "monitors", "recover", "--without", rig.addresses([0, 1]), only=INTACT
+        )
         say(done.returncode, done.text)
         if done.returncode == 0:
             break

@@ -66,7 +66,9 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
           || ReplicaStatus.best(answers).voters().stream()
               .filter(isUp)
               .anyMatch(one -> one.name().equals(name))) {
-        throw new RefusedException(name + " is up, so the cluster cannot go on without it; if its disk is lost, stop it first");
+        throw new RefusedException(
+            name
+                + " is up, so the cluster cannot go on without it; if its disk is lost, stop it first");
       }
     }
     answers.forEach(one -> silent.remove(one.self().name()));

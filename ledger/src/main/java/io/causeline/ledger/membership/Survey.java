@@ -101,7 +101,7 @@ final class Survey {
   /** Whether a monitor that gave the last survey no standing is known to be up all the same. */
   boolean isUp(Voter absent) {
     return !ofOtherClusters.contains(absent.name())
- && (unready.contains(absent.address()) || runs.test(absent.name()));
+        && (unready.contains(absent.address()) || runs.test(absent.name()));
   }
 
   /** The names of those of these voters that answer, in the instance that has the vote. */
