@@ -40,3 +40,15 @@ The first test tried every method of every collection five deep, and was ended a
 It found one leak in the first fix: `toString()` of a class whose hashed name is a method.
 
 The first fix also refused too much in three places, to save work: it went by a hashed path's last name for value classes and methods, and guessed the steps before a collection. A tester found the first at once: [hashed-id-blinds-other-ids](../bugs/security/hashed-id-blinds-other-ids.md).
+
+## What it costs
+
+A step with one shown field was timed in memory, as the best of 150 rounds of a thread's processor time, three times each in turn on crowded cores. The ranges overlap, so no cost was seen.
+
+| Nanoseconds a step, while `card` is hashed | 0.8.0 | Now |
+|---|---|---|
+| A stored field | 82 to 115 | 90 to 111 |
+| Three parts, through an option | 139 to 197 | 142 to 184 |
+| Three elements, after two parts | 252 to 389 | 263 to 307 |
+
+The first message of each class also has its class file read, for each part that is a method. That was not timed.

@@ -8,4 +8,4 @@
 
 **Fix.** The monitor gives the same `warnings` with its answer, and the page shows them first.
 
-**Tests.** `TrialWarningsTest`, and in `web/test/keeping.js` "a trial shows the catalog's warnings".
+**Tests.** `lab/finds/run page-54`, and in `web/test/keeping.js` "a trial shows the catalog's warnings".

@@ -6,6 +6,6 @@
 
 **Cause.** The schema has no such field, so the agent read the generated `means_`, which holds whichever member is set.
 
-**Fix.** A stored field bears the name of each getter that returns it, so `means_` is `card` too. See [the decision](../../decisions/hashing-follows-the-stored-field.md). `means_case` and the other members are read as before.
+**Fix.** A stored field bears the name of each getter that returns it, so `means_` is `card` too. See [the decision](../../decisions/hashing-follows-the-stored-field.md). `means_case` and the other members are read as before. If the `oneof` itself is hashed, its members are unreadable; the first fix had missed that.
 
 **Tests.** `HashedValuesTest`, and `lab/finds/run oneof-shows-a-hashed-member`.

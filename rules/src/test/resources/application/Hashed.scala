@@ -48,6 +48,7 @@ object HashedSamples {
     "card with other methods" -> Masked("o1", Mark),
     "card of a trait" -> new Member("o1"),
     "card that is lazy" -> lazyCard,
+    "kind.value in ScalaPB" -> com.google.protobuf.struct.Value().withStringValue(Mark),
     "string_value in ScalaPB" -> com.google.protobuf.struct.Value().withStringValue(Mark)
   ).foreach(sample => samples.put(sample._1, sample._2))
 }

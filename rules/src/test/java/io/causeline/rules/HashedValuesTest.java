@@ -92,6 +92,7 @@ class HashedValuesTest {
             new Basket(Optional.empty(), new ArrayList<>(List.of(PAY)), Map.of())),
         Arguments.of("cards[].value", new Basket(Optional.empty(), List.of(), Map.of("k", MARK))),
         Arguments.of("string_value", TEXT),
+        Arguments.of("kind", TEXT),
         Arguments.of("string_value", struct),
         Arguments.of("struct_value", Value.newBuilder().setStructValue(struct).build()),
         Arguments.of("values[].string_value", ListValue.newBuilder().addValues(TEXT).build()));

@@ -130,6 +130,11 @@ final class MarkedValue {
 
   private static Map<String, Object> partsOf(Object owner) {
     Map<String, Object> parts = storedIn(owner);
+    if (owner instanceof com.google.protobuf.Message message) {
+      message.getAllFields().forEach((field, value) -> parts.put(field.getName(), value));
+    } else if (owner instanceof com.google.protobuf.struct.Value scala) {
+      parts.put("string_value", scala.getStringValue());
+    }
     Method[] methods = owner.getClass().getMethods();
     for (Method method :
         Stream.of(methods).sorted(Comparator.comparing(Method::getName)).toList()) {

@@ -66,6 +66,13 @@ final class ProtobufFields {
     return new Repeated(all, !isUnsigned, isUnsigned);
   }
 
+  /** The name of the oneof in whose storage this field of a generated class lies, if any. */
+  static Optional<String> oneofHolding(Class<?> type, String name) throws ReflectiveOperationException {
+    Object field = isLite(type) ? null : schema(type, name);
+    Object oneof = field == null ? null : oneofOf(field);
+    return oneof == null ? Optional.empty() : Optional.of(nameOf(oneof));
+  }
+
   private static boolean isOfScala(Class<?> type) {
     return Supertypes.named(type, "scalapb.GeneratedMessage") != null;
   }

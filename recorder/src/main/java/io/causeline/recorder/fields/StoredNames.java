@@ -120,8 +120,8 @@ final class StoredNames {
       mayReadAll = isWorkedOut && reads.mayReadAll();
       return reads.fields();
     } else if (ProtobufFields.find(owner, part) != PathPart.ABSENT) {
-      // The schema's field gives nothing while another member of its oneof is set.
-      return Set.of();
+      // A member bears its oneof's name, but no other member's: it gives nothing while that is set.
+      ProtobufFields.oneofHolding(owner, part).map(FieldNames::loosely).ifPresent(names::add);
     }
     isWorkedOut = mayReadAll = part.equals("memoizedHashCode");
     Set<String> found = new HashSet<>();
