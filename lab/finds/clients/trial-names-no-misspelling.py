@@ -10,7 +10,10 @@ from harness.api import Client
 from harness.script import CONTROL, give_up, say, wait_for
 from harness.setups.till import PAID, TillRun
 
-FILE = {"name": "f", "text": f"rule r {{ never Till sends Ship({'order' if CONTROL else 'ordr'}: o) }}"}
+FILE = {
+    "name": "f",
+    "text": f"rule r {{ never Till sends Ship({'order' if CONTROL else 'ordr'}: o) }}",
+}
 
 with TillRun() as run:
     run.up(PAID, 1)

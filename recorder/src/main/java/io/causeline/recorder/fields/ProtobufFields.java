@@ -67,7 +67,8 @@ final class ProtobufFields {
   }
 
   /** The name of the oneof in whose storage this field of a generated class lies, if any. */
-  static Optional<String> oneofHolding(Class<?> type, String name) throws ReflectiveOperationException {
+  static Optional<String> oneofHolding(Class<?> type, String name)
+      throws ReflectiveOperationException {
     Object field = isLite(type) ? null : schema(type, name);
     Object oneof = field == null ? null : oneofOf(field);
     return oneof == null ? Optional.empty() : Optional.of(nameOf(oneof));
