@@ -39,6 +39,13 @@ The short paths ask the same `Absence`, whose proofs fail at once there.
 
 ## The test
 
-`BlindspotsTest` plays one flow past nine hideouts, under every relation, negation and window, installed and tried.
+`BlindspotsTest` plays one flow past ten hideouts, under every relation, negation and window, installed and tried.
 Where the hidden event could change the verdict it demands a gap and no verdict. Where it could not, it demands the verdict of the healthy run.
-A `Blindspot` with no hideout fails it, and a new relation does not compile.
+A `Blindspot` with no hideout fails it, and a new relation does not compile. On 0.8.0, six of its ten hideouts fail: with 14 forms beside a shown writer, and 9 beside a removed member.
+
+`EquivalentRulesTest` plays random flows past the same hideouts, with and without a scope. `never A then B` must agree with `must not be preceded by`, each `must` with its `must not`, and a trial may decide nothing more. Four of its 20 cases fail on 0.8.0.
+It runs on the engine's scenes. The property test with the verifier still has no recovery and no `unmonitored`.
+
+## What it costs
+
+Each absence now makes one small object and five calls, where it made one to three. We have not measured that.

@@ -6,6 +6,6 @@
 
 **Cause.** A skip marked the counts, but not the times of unchecked triggers.
 
-**Fix.** `left` now begins after the last time that the pass has skipped, which is read from the pass's losses and so is no further book. Our first thought was `UncheckedTimes.beginAfter`. That would also have kept every earlier gap from being marked as checked late.
+**Fix.** `left` now begins after the last time that the pass has skipped, which is read from the pass's losses and so is no further book. The find still failed once after that, with 16 counted of 26. We did not catch that run's gaps. By reading, a full log can also drop a slice's pieces with no skip, so `left` begins after such a hole too. Our first thought was `UncheckedTimes.beginAfter`. That would also have kept every earlier gap from being marked as checked late.
 
 **Test.** `BooksTest`, and the find of this name.

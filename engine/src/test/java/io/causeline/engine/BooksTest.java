@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import org.junit.jupiter.api.Test;
+import io.causeline.report.Times;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -131,5 +133,16 @@ class BooksTest {
         scene.restartMonitors();
       }
     }
+  }
+
+  @Test
+  void coverageDoesNotSpeakOfTimeWhosePiecesTheLogsHaveDropped() {
+    scene.pass(ofSeconds(6));
+    play(3, scene::fallBehind);
+    scene.engine.losePieces(Times.micros(triggers.get(1)));
+    scene.pass(ofSeconds(40));
+
+    assertThat(scene.leftTriggers().rules())
+        .hasEntrySatisfying("r", it -> assertThat(it.after()).isAfter(triggers.get(1)));
   }
 }

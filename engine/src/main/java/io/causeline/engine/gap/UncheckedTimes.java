@@ -100,9 +100,9 @@ public final class UncheckedTimes {
   /**
    * Its counts for some rules, given the time after which each was judged in its present form.
    *
-   * @param skippedThrough up to this time, the pass has left triggers that it never saw
+   * @param unreadThrough up to this time, the pass has left triggers that it never saw
    */
-  public Map<String, JudgedRule> of(Map<String, Long> judgedAfter, long skippedThrough) {
+  public Map<String, JudgedRule> of(Map<String, Long> judgedAfter, long unreadThrough) {
     hasShrunk = false;
     int secondsMax = Math.max(1, SECONDS_STATED_MAX / Math.max(1, byRule.size()));
     Map<String, JudgedRule> rules = new HashMap<>();
@@ -114,7 +114,7 @@ public final class UncheckedTimes {
               rule,
               JudgedRule.of(
                   after,
-                  Math.max(own.roughThrough, skippedThrough),
+                  Math.max(own.roughThrough, unreadThrough),
                   own.earlier,
                   own.earlierThrough,
                   own.bySecond,

@@ -740,10 +740,7 @@ public final class Coverage {
     return Collections.max(known.planUsedThrough.headMap(since).values());
   }
 
-  /** The end of the last time that was skipped, or 0. */
-  public long skippedThrough() {
-    return known.losses.all(Hidden.SLICES).stream().mapToLong(Loss::to).max().orElse(0);
-  }
+  
 
   public boolean wasSkipped(long from, long to) {
     return known.losses.hide(Hidden.SLICES, from, to);

@@ -1,5 +1,7 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.loss.Hidden;
+import io.causeline.wire.LossCause;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -102,8 +104,31 @@ final class CoverageStatements {
         tookOverLate || own.debts.all().noneMatch(Debt::isOfNode),
         reviews.statements(),
         own.pass.judgedThrough(),
-        own.pass.scope.output.left.of(judgedAfter, known.skippedThrough()),
+        own.pass.scope.output.left.of(judgedAfter, unreadThrough(own.pass)),
         Lack.bounded(known.lossesOfRecordsOrState().flatMap(it -> lacks(it, own.pass)).toList()));
+  }
+
+  /**
+   * The end of the last time whose triggers the monitors may have had, and dropped unread. A
+   * silence that lasts has none that they had.
+   */
+  private static long unreadThrough(Pass pass) {
+    return pass.scope
+        .coverage
+        .lossesOfRecordsOrState()
+        .filter(CoverageStatements::mayBeOfMonitors)
+        .flatMap(it -> lacks(it, pass))
+        .filter(it -> !it.hasOwnGap())
+        .mapToLong(Lack::to)
+        .max()
+        .orElse(0);
+  }
+
+  private static boolean mayBeOfMonitors(Loss loss) {
+    LossCause.Kind kind = loss.cause() == null ? null : loss.cause().kind();
+    return loss.hides() == Hidden.SLICES
+        || kind == LossCause.Kind.DID_NOT_ARRIVE
+        || kind == LossCause.Kind.BATCH_UNREADABLE;
   }
 
   /** A silence that lasts has a gap of its own, and so has a killed node's last moment. */

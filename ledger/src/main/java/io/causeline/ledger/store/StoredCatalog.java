@@ -20,7 +20,10 @@ final class StoredCatalog {
       }
       String key = Layout.CATALOG + Codec.digest(sighting.encode());
       Sighting known = writing.get(key, Sighting.class);
-      if (known != null && !known.services().containsAll(sighting.services())) {
+      // One that lists no service is from before they were listed, and may be of any.
+      if (known != null
+          && !known.services().isEmpty()
+          && !known.services().containsAll(sighting.services())) {
         writing.put(key, known.alsoIn(sighting.services()));
       } else if (known == null && head.sightings < Sighting.COUNT_MAX) {
         head.sightings++;

@@ -43,6 +43,8 @@ final class UnheardTime {
   static void flagUpTo(Command.Entry entry, State state, Database.Writing writing) {
     Head head = state.head;
     head.founding &= entry.listeningSince() > head.time;
+    // A peer may have been unwatched since before the ledger kept such times.
+    followPeers(state);
     boolean narrow = OldEntries.narrowsOutages(entry) && !head.losingTime;
     long from = head.time - Outage.MARGIN_MICROS;
     if (prolongsOutage(entry, head)) {
