@@ -20,7 +20,12 @@ with Rig() as rig:
     job = rig.app("nightly", 1000, ",service=nightly")
     rig.app("shop", 500000, ",service=shop")
     time.sleep(5)
-    words = "rules", "apply", rig.file("job.rules", 'applies to service "nightly"\n' + PAID), "--strict"
+    words = (
+        "rules",
+        "apply",
+        rig.file("job.rules", 'applies to service "nightly"\n' + PAID),
+        "--strict",
+    )
     if rig.run(*words).returncode:
         give_up("0.8.0 refused the file")
     if not CONTROL:

@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import org.junit.jupiter.api.Test;
-import io.causeline.report.Times;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.report.Incident;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.rules.RuleException;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;

@@ -198,7 +198,10 @@ public final class StatusText {
     for (Status.Rule rule : status.rules()) {
       rule.counts().errors().forEach(error -> say("  " + rule.name() + ": ERROR: " + error));
       if (rule.counts().inexact()) {
-        say("  " + rule.name() + ": its counts are inexact: some time went uncounted, in a fault or at an edit");
+        say(
+            "  "
+                + rule.name()
+                + ": its counts are inexact: some time went uncounted, in a fault or at an edit");
       }
       if (!status.nodes().isEmpty() && !status.neverRules().contains(rule.name())) {
         rule.neverMatched().forEach(it -> say("  " + rule.name() + ": never matched: " + it));

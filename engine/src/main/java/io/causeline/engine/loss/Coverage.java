@@ -740,8 +740,6 @@ public final class Coverage {
     return Collections.max(known.planUsedThrough.headMap(since).values());
   }
 
-  
-
   public boolean wasSkipped(long from, long to) {
     return known.losses.hide(Hidden.SLICES, from, to);
   }

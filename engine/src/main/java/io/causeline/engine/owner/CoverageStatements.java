@@ -1,11 +1,10 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.loss.Hidden;
-import io.causeline.wire.LossCause;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Hidden;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.owner.late.Debt;
 import io.causeline.engine.plan.Plan;
@@ -13,6 +12,7 @@ import io.causeline.report.Judged;
 import io.causeline.report.Lack;
 import io.causeline.report.NodeState;
 import io.causeline.report.coverage.Reviews;
+import io.causeline.wire.LossCause;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -1,15 +1,15 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.layout.Command;
-import java.util.List;
-import io.causeline.ledger.StoredFindings;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.layout.Command;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Sighting;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CatalogTest {
   @TempDir Path dir;
