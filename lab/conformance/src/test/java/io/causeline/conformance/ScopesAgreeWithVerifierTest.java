@@ -9,7 +9,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random runs, rules and faults, in which the rules apply to only some nodes' services. */
 class ScopesAgreeWithVerifierTest {
   static LongStream seeds() {
-    return LongStream.range(Twist.FIRST_SCOPE, Twist.FIRST_SCOPE + 40);
+    // In the last two, another service's namesake takes steps within a window.
+    return LongStream.concat(LongStream.range(0, 40), LongStream.of(276, 419))
+        .map(seed -> Twist.FIRST_SCOPE + seed);
   }
 
   @ParameterizedTest
