@@ -312,7 +312,7 @@ def check_host_spool(places: dict[str, str]) -> None:
 
 
 def check_upgrade_and_removal() -> None:
-    helm("upgrade", "--set", "monitors.count=9,witness.enabled=false")
+    helm("upgrade", "--set", "monitors.count=9,witness.enabled=false,monitors.init=true")
     strategy = "-n watch get statefulset causeline -o jsonpath={.spec.updateStrategy.type}"
     expect("an upgrade stops no monitor", server.kubectl(*strategy.split()).strip(), "OnDelete")
     expect_soon("nine monitors have a machine each", lambda: len(set(machines())), 9)

@@ -31,3 +31,5 @@ Before a monitor takes the cluster's copy, it writes its sets of rules and its f
 A command to import `replaced-N/` was the first plan. It needs an operator who has read one line of one monitor's log. The file also works on a disk that has no room for that folder.
 
 **Tests.** `RestoreTest.aMonitorThatARecoveryWentWithoutBringsBackItsReportsAndRules`, and `lab/finds/run upkeep-1-cut-off`, unchanged.
+
+That merge had bugs of its own, and [was replaced](../../decisions/what-a-merge-brings-back.md).

@@ -25,3 +25,5 @@ so a brief shortage in the middle of a long copy costs no slices either.
 **Cost.** Such an upgrade takes 30 s longer. All monitors but the proposer drop their oldest volumes at once, so an old slice that the proposer lacks can lose all its copies. It is then a loss, as any slice that no archive holds.
 
 **Tests.** `DiskArchiveTest`, `lab/finds/run cellar-6` and `lab/finds/run vault-4`.
+
+Both costs were later found to be bugs, and an upgrade now [needs no such room](../../decisions/patching-a-database.md).
