@@ -78,11 +78,13 @@ export function incidents(gaps) {
   return [...Map.groupBy(gaps, (gap) => gap.incident ?? gap.id)].map(([id, all]) => {
     const left = all.filter((gap) => !isWithdrawn(gap));
     const parts = left.length > 0 ? left : all.slice(0, 1);
-    const head = /** @type {Gap} */ (parts.find((gap) => gap.id === id) ?? parts[0]);
-    const first = parts.reduce((one, other) => (spanOf(other)[0] < spanOf(one)[0] ? other : one));
+    const first = earliest(parts);
+    const head = parts.find((gap) => gap.id === id) ?? first;
     const last = parts.reduce((one, other) => (spanOf(other)[1] > spanOf(one)[1] ? other : one));
     return {
       ...head,
+      // As the command has it, even if that part is withdrawn.
+      id: (all.find((gap) => gap.id === id) ?? earliest(all)).id,
       rules: [...new Set(parts.flatMap((gap) => gap.rules))],
       from: first.from,
       to: last.to,
@@ -94,6 +96,11 @@ export function incidents(gaps) {
       parts,
     };
   });
+}
+
+/** @param {Gap[]} gaps */
+function earliest(gaps) {
+  return gaps.reduce((one, other) => (spanOf(other)[0] < spanOf(one)[0] ? other : one));
 }
 
 /** Whether it said that reports may come late, and none did. @param {Gap} gap */

@@ -67,7 +67,7 @@ async function printedGaps(ofRows) {
 }
 
 async function listedGaps() {
-  await open("coverage", /\d gaps?/);
+  await open("coverage?span=24+h", /\d gaps?/);
   const rows = await page.locator("tbody tr").all();
   return Promise.all(
     rows.map(async (row) => ({

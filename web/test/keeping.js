@@ -242,6 +242,24 @@ export function keepingTests(given) {
     await page.close();
   });
 
+  test("an incident has the command's id though its first part is withdrawn, or is deleted", async () => {
+    const warned = ago(300);
+    const gaps = feed(
+      "l",
+      gap("a", { cause: "behind", from: warned, to: warned }),
+      gap("a2", { cause: "behind", incident: "a", from: ago(290), to: ago(280) }),
+      gap("b2", { incident: "b", from: ago(100), to: ago(90) }),
+      gap("b3", { incident: "b", from: ago(80), to: ago(70) }),
+    );
+    const { page } = await open("coverage", { gaps, status: { gaps: 2 } });
+    await page.getByRole("heading", { name: "2 gaps" }).waitFor();
+
+    const links = await page.locator("tbody a").all();
+    const addresses = await Promise.all(links.map((it) => it.getAttribute("href")));
+    assert.deepEqual(addresses, ["#/gaps/b2", "#/gaps/a"]);
+    await page.close();
+  });
+
   test("a set with no history offers no revert, and a change's date is one line in UTC", async () => {
     const audit = [
       { number: 1, at: period.to, by: "ana", action: "off", detail: "x ".repeat(200) },

@@ -24,7 +24,7 @@ export function gapView(id) {
       const incident = gap.incident ?? gap.id;
       const others = all.filter((it) => (it.incident ?? it.id) === incident && it.id !== gap.id);
       const whole = incidents(all);
-      const own = whole.find((it) => it.id === incident);
+      const own = whole.find((it) => (it.incident ?? it.id) === incident);
       page.update({ gap, others, left: own && leftCounter(whole, times.left)(own) });
     },
   };
