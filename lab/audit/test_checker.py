@@ -197,7 +197,7 @@ class CheckerTest(unittest.TestCase):
         self.versions["early"] = {"gap": gap(id="never-in-turn", cause="behind")}
         self.expect("gaps-stay")
         self.versions["early"] = {"gap": gap(id="never-in-turn", cause="skipped")}
-        self.expect("gaps-stay")
+        self.expect("gaps-stay", "one-feed")
         self.versions["early"] = {"report": report()}
         self.expect("one-feed")
 

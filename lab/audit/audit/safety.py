@@ -102,6 +102,9 @@ def one_feed(history: History) -> Iterator[str]:
         for position, version in call["changes"]:
             # A gap may come out of turn, with the position that the reader gave.
             if position == call.get("after", last) and "gap" in history.versions[version]:
+                is_overdue = history.versions[version]["gap"].get("cause") == "behind"
+                if call["op"] == "feed" and call["next"] == position and not is_overdue:
+                    yield f"{where(call)} gave a gap out of turn, with nothing ahead"
                 continue
             if position <= last:
                 yield f"{where(call)} gave position {position} after {last}"
@@ -176,7 +179,9 @@ def errors_are_documented(history: History) -> Iterator[str]:
 
 
 def ids_in(history: History, call: Json) -> set[str]:
-    lines = [history.versions[version] for _, version in call["changes"]]
+    """Those that came in their turn."""
+    earlier = [call.get("after", 0)] + [position for position, _ in call["changes"]]
+    lines = [history.versions[it] for (at, it), last in zip(call["changes"], earlier) if at != last]
     return {(line.get("report") or line["gap"])["id"] for line in lines}
 
 

@@ -33,7 +33,7 @@ def feed(rig: Rig, index: int, after: int = 0) -> dict[int, tuple[str, Json]]:
     while True:
         page = fetch(rig, index, f"changes?after={after}&limit=500")
         for change in page["changes"]:
-            if "gap" in change and change["position"] == after:
+            if "gap" in change and change["position"] == after < page["next"]:
                 continue  # It has come out of turn, and comes again.
             kind = "report" if "report" in change else "gap"
             items[change["position"]] = kind, change[kind]
