@@ -15,6 +15,8 @@ so every key was in doubt for as long as the overload lasted.
 
 A batch is of a backlog if it is 13.4 s old when it comes, and checking has yet to reach it.
 
+[A backlog now has more room](room-for-a-backlog.md) before that.
+
 ## What went wrong
 
 What a full log refuses grows old in the spools, and so counts as a backlog. An overload that began with one would have kept the log refusing for good. The log now drops again if checking goes on and loses ground over three minutes.

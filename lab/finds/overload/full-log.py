@@ -1,5 +1,7 @@
 """full-log: a burst outlasts the monitors' logs, which must drop their oldest time under a gap, and go on checking.
 
+With `room`, the archives have room for the burst, so nothing may be dropped.
+
 It needs 5 cores and about four minutes. Five monitors share two of them. CONTROL=1 leaves the burst out.
 """
 
@@ -10,10 +12,13 @@ sys.dont_write_bytecode = True
 from harness.script import CONTROL, give_up, say
 from harness.setups.overload import LoadedCluster, rules
 
-LOG_MEGABYTES, SEGMENT_MEGABYTES = 32, 8
+ROOM = "room" in sys.argv
+# The log may take three quarters of the archive's size for a backlog.
+OWN, ARCHIVE = (32, 4000) if ROOM else (20, 16)
+LOG_MEGABYTES, SEGMENT_MEGABYTES = OWN + ARCHIVE * 3 // 4, 8
 BURST = "" if CONTROL else " --burst 30 --burst-start 10 --burst-seconds 45"
 
-with LoadedCluster(2, options=["--log-size", f"{LOG_MEGABYTES}m"]) as c:
+with LoadedCluster(2, options=["--log-size", f"{OWN}m", "--archive-size", f"{ARCHIVE}m"]) as c:
     c.up()
     sim = c.sim(
         "--rate 8000 --actors 100000 --ramp 10 --seconds 100" + BURST, rules("reference"), heap="2g"
@@ -28,7 +33,7 @@ with LoadedCluster(2, options=["--log-size", f"{LOG_MEGABYTES}m"]) as c:
 
     c.follow(has_ended)
     ended = time.time()
-    c.follow(lambda: c.through_at(time.time()) > ended, limit=60)
+    c.follow(lambda: c.through_at(time.time()) > ended, limit=180 if ROOM else 60)
     c.reasons()
     verdict = c.verify()
     counts = {
@@ -36,12 +41,14 @@ with LoadedCluster(2, options=["--log-size", f"{LOG_MEGABYTES}m"]) as c:
     }
     say(most, counts)
     causes = {gap["cause"] for gap in c.gaps.values()}
-    if not CONTROL and not most["skipsTotal"] and not c.exited():
+    outlasts = most["skipsTotal"] or (ROOM and most["logBytes"] > (OWN + SEGMENT_MEGABYTES) << 20)
+    if not CONTROL and not outlasts and not c.exited():
         give_up("the burst did not outlast the logs")
     problems = {
         "a monitor has exited": c.exited(),
         "a monitor had an internal error": most["internalErrorsTotal"],
         "a log outgrew its size": most["logBytes"] > (LOG_MEGABYTES + SEGMENT_MEGABYTES) << 20,
+        "time was skipped": ROOM and most["skipsTotal"],
         "skipped time has no gap": most["skipsTotal"] and "skipped" not in causes,
         "a gap is still open": any(not gap.get("to") for gap in c.gaps.values()),
         "an answer is wrong or late": any(counts[it] != 0 for it in ("false", "missed", "late")),

@@ -105,4 +105,9 @@ public record MonitorConfig(
   public static int defaultThreads() {
     return Math.min(DEFAULT_THREADS_MAX, Runtime.getRuntime().availableProcessors());
   }
+
+  /** The archive keeps a quarter, for the searches of what is being checked. */
+  long archiveBytesForBacklog() {
+    return archiveAge.isZero() ? 0 : archiveBytes / 4 * 3;
+  }
 }

@@ -217,7 +217,8 @@ final class RunningStages implements AutoCloseable {
             Math.max(2L * SEGMENT_BYTES, inMemory),
             config.logBytes(),
             memory.pieces(),
-            config.logAge().toMillis() * 1_000),
+            config.logAge().toMillis() * 1_000,
+            config.archiveBytesForBacklog()),
         memory.bufferBytes(),
         memory.newPool());
   }

@@ -438,8 +438,11 @@ public final class Stages {
     LogNeeds needs = LogNeeds.of(view, all, store.retentionMicros());
     long keptFrom = store.hasRoomToSpare() ? needs.wantedFrom() : needs.neededFrom();
     long checked = view.overallCheckedThrough();
+    view.checkedThrough().forEach(store::noteReached);
+    all.forEach(judging -> store.noteReached(judging.frontier()));
     boolean more = store.upkeep(lineage, view.rosterTime(), keptFrom - searchMicros, checked);
     pieceIndex.hold(store.heapBytes());
+    old.lend(store.borrowedBytes());
     boolean refilling = refill.tick(view, needs.neededFrom() - searchMicros);
     return more
         ? 0

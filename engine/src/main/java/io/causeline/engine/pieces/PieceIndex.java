@@ -54,6 +54,9 @@ public final class PieceIndex {
     SlicePieces pieces = bySlice.get(header.slice());
     if (pieces != null) {
       pieces.remove(header);
+      if (pieces.size() == 0 && header.slice() != firstSlice()) {
+        bySlice.remove(header.slice());
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.report.Cause;
+import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,38 @@ class ShortLogTest {
           .filteredOn(report -> report.rule().equals("paid"))
           .hasSizeGreaterThan(50)
           .allMatch(Report::complete);
+    }
+  }
+
+  @Test
+  void aBacklogThatOutgrowsEveryIndexIsCheckedInFull() {
+    var world = new World(1);
+    try (SimLedger unused = world.ledger) {
+      world.logPieces = 200;
+      world.monitors.forEach(SimMonitor::start);
+      world.addAgent();
+      world.addAgent();
+      world.timeline.every(
+          200 * MILLI,
+          () -> {
+            world.workload.book();
+            return true;
+          });
+      pass(world, 10 * SECOND);
+      world.monitors.forEach(it -> it.microsPerSlice = 800 * MILLI);
+      pass(world, 60 * SECOND);
+      world.monitors.get(0).kill();
+      world.monitors.get(1).kill();
+      pass(world, 3 * SECOND);
+      world.monitors.get(0).start();
+      world.monitors.forEach(SimMonitor::recoverSpeed);
+      pass(world, 20 * SECOND);
+
+      assertThat(world.ledger.gaps.values()).extracting(Gap::cause).containsOnly(Cause.BEHIND);
+      assertThat(world.oracle.unreported()).isEmpty();
+      assertThat(world.ledger.reports.values()).isNotEmpty().allMatch(Report::complete);
+      assertThat(world.ledger.view().overallCheckedThrough())
+          .isGreaterThan(world.timeline.now() - 3 * SECOND);
     }
   }
 

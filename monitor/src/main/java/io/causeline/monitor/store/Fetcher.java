@@ -113,6 +113,7 @@ public final class Fetcher implements PieceSource {
     if (store.hasExpired(slice)) {
       return true;
     }
+    store.noteReached(Slices.firstMicro(slice));
     if (store.isLoading(slice) || !around.peers().inTouchFor(0)) {
       return false;
     }

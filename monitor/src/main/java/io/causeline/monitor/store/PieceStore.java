@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class PieceStore {
   private final Counters counters;
   private final LongAdder bytesAdded = new LongAdder();
   private final PieceIndex index = new PieceIndex();
+  private final LongAccumulator reached = new LongAccumulator(Math::max, 0);
   private volatile @Nullable Segments segments;
   private @Nullable ByteBuffer loading;
   private volatile boolean writeFailed;
@@ -64,9 +66,15 @@ public final class PieceStore {
    *
    * @param segmentBytes more than the largest batch
    * @param pieces how many the heap has room to index
+   * @param archiveBytes how much of the archive's room it may take for what is not yet checked
    */
   public record Limits(
-      int segmentBytes, long memoryBytes, long diskBytes, long pieces, long ageMicros) {}
+      int segmentBytes, long memoryBytes, long diskBytes, long pieces, long ageMicros, long archiveBytes) {
+    /** With no archive beside it. */
+    public Limits(int segmentBytes, long memoryBytes, long diskBytes, long pieces, long ageMicros) {
+      this(segmentBytes, memoryBytes, diskBytes, pieces, ageMicros, 0);
+    }
+  }
 
   public PieceStore(SegmentFiles files, Limits limits, Counters counters) {
     this.files = files;
@@ -86,12 +94,25 @@ public final class PieceStore {
 
   /** Whether pieces of the slice may be on the disk, and not yet in the index. */
   public boolean isLoading(long slice) {
-    return !isOpen() || slice <= unloadedThrough;
+    Segments open = segments;
+    return open == null || slice <= unloadedThrough || open.hasShelved(slice);
+  }
+
+  /** Some partition has come to this time, so the pieces up to it must be in the index. */
+  public void noteReached(long time) {
+    reached.accumulate(time);
   }
 
   /** The earliest slice that has a piece here; 0 until the disk has been read. */
   public long firstSlice() {
-    return isLoading(0) ? 0 : index.firstSlice();
+    Segments open = segments;
+    if (open == null || unloadedThrough >= 0) {
+      return 0;
+    }
+    // A piece may move either way meanwhile.
+    long shelved = open.firstShelved();
+    long indexed = index.firstSlice();
+    return Math.min(indexed, Math.max(firstKept, Math.min(shelved, open.firstShelved())));
   }
 
   /** Call it on the thread of the upkeep, since it asks the disk. */
@@ -176,6 +197,12 @@ public final class PieceStore {
     return open == null ? 0 : open.bytes();
   }
 
+  /** How much of the archive's room it takes. Any thread may ask. */
+  public long borrowedBytes() {
+    Segments open = segments;
+    return open == null ? 0 : open.borrowedBytes();
+  }
+
   /** How long a piece that comes now will be kept, at the present rate. */
   public long retentionMicros() {
     return retentionMicros;
@@ -188,6 +215,7 @@ public final class PieceStore {
    */
   public boolean upkeep(long cluster, long now, long neededFrom, long checkedThrough) {
     this.checkedThrough = checkedThrough;
+    noteReached(checkedThrough);
     // After a start, the agents' backlogs are still to come.
     backlogOfferedAt = this.now == 0 ? now : backlogOfferedAt;
     this.now = now;
@@ -201,6 +229,9 @@ public final class PieceStore {
         segments = open;
       }
       loadNext(open);
+      unshelve(open);
+      open.shelve(reached.get());
+      open.borrow(files.hasRoomToSpare());
       // Trimming comes first, since it is what frees a full disk.
       trim(open, neededFrom);
       open.flush();
@@ -225,6 +256,14 @@ public final class PieceStore {
     if (from.isLoaded()) {
       unloadedThrough = Long.MIN_VALUE;
       loading = null;
+    }
+  }
+
+  private void unshelve(Segments from) {
+    try {
+      from.unshelve(reached.get(), firstKept);
+    } catch (IOException e) {
+      counters.warn(Counters.Count.DISK_ERRORS, "cannot read stored batches: " + e);
     }
   }
 

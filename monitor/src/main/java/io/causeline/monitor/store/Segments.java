@@ -14,6 +14,9 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import io.causeline.wire.Slices;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Batches in the order of their arrival: the newest in a fixed amount of memory, and all of them on
  * disk as far as the disk keeps up. No lock is held during I/O, so appending never waits for it.
+ *
+ * <p>A backlog that outgrows the index is <em>shelved</em>: its newest pieces stay on disk, and leave
+ * the index until checking comes near them. See journal/decisions/room-for-a-backlog.md.
  *
  * <p>A segment is a format number and the cluster's id, then for each batch its length, checksum
  * and bytes.
@@ -55,6 +61,9 @@ final class Segments {
    */
   private static final int PART_BYTES = 128 << 10;
 
+  /** Shelved pieces return this long before checking needs them, and leave at twice that. */
+  private static final long READ_AHEAD_MICROS = Timing.PROMISE / 2;
+
   private final SegmentFiles files;
   private final PieceStore.Limits limits;
   private final long cluster;
@@ -63,15 +72,22 @@ final class Segments {
   private final ArrayDeque<Segment> inMemory = new ArrayDeque<>();
   private final ArrayDeque<ByteBuffer> reserved = new ArrayDeque<>();
   private final ArrayDeque<Long> unloaded;
+  private final Map<Segment, Shelf> shelves = new ConcurrentHashMap<>();
   private long nextId;
   private long totalBytes;
   private long totalPieces;
   private long newestWatermark;
   private long overrunUntil;
 
+  /** How far unchecked pieces may take it past its own size. */
+  private long lentBytes;
+
+  /** What one segment has taken out of the index: all its pieces of these slices that span none. */
+  private record Shelf(long first, long last, long pieces) {}
+
   private static final class Segment {
     final long id;
-    final List<Stored> pieces = new ArrayList<>();
+    final ArrayList<Stored> pieces = new ArrayList<>();
     final BitSet partsLikelyRead = new BitSet(0);
     @Nullable ByteBuffer memory;
     int size;
@@ -98,6 +114,11 @@ final class Segments {
       this.segment = segment;
       this.offset = offset;
       this.length = length;
+    }
+
+    /** A piece that spans slices tells of others too, and is small. */
+    boolean isShelvedFrom(long slice) {
+      return header.slice() >= slice && !header.spansSlices();
     }
 
     long place() {
@@ -131,6 +152,7 @@ final class Segments {
     this.limits = limits;
     this.cluster = cluster;
     this.index = index;
+    lentBytes = limits.archiveBytes();
     unloaded = new ArrayDeque<>(files.list());
     nextId = unloaded.isEmpty() ? 1 : unloaded.getLast() + 1;
   }
@@ -155,19 +177,101 @@ final class Segments {
       files.delete(segment.id);
       return 0;
     }
+    piecesIn(content, segment).forEach(this::add);
+    synchronized (this) {
+      all.put(segment.id, segment);
+      totalBytes += segment.size;
+    }
+    return segment.newestSince;
+  }
+
+  /** From the content's position on, as far as it is intact. */
+  private List<Stored> piecesIn(ByteBuffer content, Segment segment) {
+    List<Stored> pieces = new ArrayList<>();
     while (content.remaining() > PREFIX_BYTES) {
       int offset = content.position();
       byte[] batch = intact(content);
       if (batch == null) {
         break;
       }
-      add(new Stored(BatchHeader.read(batch), segment, offset, batch.length));
+      pieces.add(new Stored(BatchHeader.read(batch), segment, offset, batch.length));
     }
+    return pieces;
+  }
+
+  /**
+   * Shelves the newest segments while the index is over its limit. The thread that writes calls it.
+   *
+   * @param reached how far any partition has come
+   */
+  void shelve(long reached) {
+    long from = Slices.of(reached + 2 * READ_AHEAD_MICROS);
+    List<Stored> leaving = new ArrayList<>();
     synchronized (this) {
-      all.put(segment.id, segment);
-      totalBytes += segment.size;
+      for (Segment segment : all.descendingMap().values()) {
+        if (totalPieces <= limits.pieces()) {
+          break;
+        } else if (Slices.of(segment.newestSince) >= from
+            && segment.written == segment.size
+            && segment != inMemory.peekLast()
+            && !shelves.containsKey(segment)) {
+          leaving.addAll(shelve(segment, from));
+        }
+      }
     }
-    return segment.newestSince;
+    leaving.forEach(piece -> index.forget(piece.header));
+  }
+
+  private List<Stored> shelve(Segment segment, long from) {
+    List<Stored> leaving = segment.pieces.stream().filter(it -> it.isShelvedFrom(from)).toList();
+    if (!leaving.isEmpty()) {
+      var slices = leaving.stream().mapToLong(it -> it.header.slice()).summaryStatistics();
+      shelves.put(segment, new Shelf(slices.getMin(), slices.getMax(), leaving.size()));
+      segment.pieces.removeIf(it -> it.isShelvedFrom(from));
+      segment.pieces.trimToSize();
+      totalPieces -= leaving.size();
+    }
+    return leaving;
+  }
+
+  /** Indexes again what checking needs next. What cannot be read is fetched from other monitors. */
+  void unshelve(long reached, long firstKept) throws IOException {
+    long through = Slices.of(reached + READ_AHEAD_MICROS);
+    for (Segment segment : List.copyOf(shelves.keySet())) {
+      long first = Objects.requireNonNull(shelves.get(segment)).first;
+      if (first <= through) {
+        try {
+          ByteBuffer content = ByteBuffer.allocate(segment.size);
+          files.read(segment.id, 0, content);
+          content.flip().position(Math.min(HEAD_BYTES, content.limit()));
+          piecesIn(content, segment).stream()
+              .filter(piece -> piece.isShelvedFrom(Math.max(first, firstKept)))
+              .forEach(this::add);
+        } finally {
+          shelves.remove(segment);
+        }
+      }
+    }
+  }
+
+  /** Whether some pieces of the slice may be shelved. */
+  boolean hasShelved(long slice) {
+    return shelves.values().stream().anyMatch(it -> it.first <= slice && slice <= it.last);
+  }
+
+  /** The earliest slice that has a shelved piece; {@code Long.MAX_VALUE} if none has. */
+  long firstShelved() {
+    return shelves.values().stream().mapToLong(Shelf::first).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** What it takes beyond its own size. */
+  synchronized long borrowedBytes() {
+    return Math.max(0, Math.min(limits.archiveBytes(), totalBytes - limits.diskBytes()));
+  }
+
+  /** On a disk that is nearly full, it keeps what it has borrowed, and takes no more. */
+  synchronized void borrow(boolean diskHasRoom) {
+    lentBytes = diskHasRoom || !isLoaded() ? limits.archiveBytes() : Math.min(lentBytes, borrowedBytes());
   }
 
   void append(BatchHeader header, byte[] batch, boolean likelyRead) {
@@ -272,8 +376,9 @@ final class Segments {
     synchronized (this) {
       while (all.size() > 1) {
         Segment oldest = all.firstEntry().getValue();
-        boolean tooLarge = totalBytes > limits.diskBytes() || (needsRoom && expired.isEmpty());
         boolean replayed = oldest.newestSince >= checkedThrough - REPLAYED_MICROS;
+        long bytesMax = limits.diskBytes() + (replayed ? lentBytes : 0);
+        boolean tooLarge = totalBytes > bytesMax || (needsRoom && expired.isEmpty());
         long piecesMax = limits.pieces() * (replayed ? REPLAYED_FACTOR : 1);
         boolean tooMany = (tooLarge && oldest.memory == null) || totalPieces > piecesMax;
         // What an earlier run left may be more than this one has room for.
@@ -284,6 +389,7 @@ final class Segments {
         }
         all.remove(oldest.id);
         inMemory.remove(oldest);
+        shelves.remove(oldest);
         totalBytes -= oldest.size;
         totalPieces -= oldest.pieces.size();
         oldest.pieces.clear();
@@ -312,15 +418,15 @@ final class Segments {
 
   /** How near it is to the nearer of its limits, from 0 to about 1. */
   synchronized double fullness() {
-    return Math.max(
-        (double) totalBytes / limits.diskBytes(), (double) totalPieces / limits.pieces());
+    long pieces = totalPieces + shelves.values().stream().mapToLong(Shelf::pieces).sum();
+    return Math.max((double) totalBytes / limits.diskBytes(), (double) pieces / limits.pieces());
   }
 
   /** Whether it is so far past a limit that trimming cannot be keeping up. */
   synchronized boolean isFull() {
     long segmentPieces = limits.pieces() / SEGMENTS_PER_INDEX + 1;
     return totalPieces > REPLAYED_FACTOR * limits.pieces() + 2 * segmentPieces
-        || totalBytes > limits.diskBytes() + limits.memoryBytes();
+        || totalBytes > limits.diskBytes() + lentBytes + limits.memoryBytes();
   }
 
   /** Whether more than the open segment waits for the disk. */

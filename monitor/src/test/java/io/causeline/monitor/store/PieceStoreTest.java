@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -176,6 +177,8 @@ class PieceStoreTest {
   @ValueSource(booleans = {true, false})
   void aFullStoreDropsItsOldestTimeThoughThatIsUnchecked(boolean index) {
     PieceStore store = new PieceStore(new SimDisk(), index ? SMALL_INDEX : SMALL, new Counters());
+    // One partition keeps up, so nothing can leave the index.
+    store.noteReached(index ? NOW : 0);
     for (int number = 0; number < batches.size(); number++) {
       store.upkeep(CLUSTER, Slices.firstMicro(number + 1), 0, 0);
       assertThat(add(store, number)).as("batch %d", number).isTrue();
@@ -206,6 +209,7 @@ class PieceStoreTest {
   @ValueSource(booleans = {true, false})
   void aBacklogGivesWayOnlyIfCheckingGoesOnAndLosesGround(boolean goesOn) {
     PieceStore store = new PieceStore(new SimDisk(), SMALL_INDEX, new Counters());
+    store.noteReached(NOW);
     store.upkeep(CLUSTER, NOW, 0, 0);
     int confirmed = 0;
     for (int second = 0; second < 200; second++) {
@@ -231,6 +235,76 @@ class PieceStoreTest {
     assertThat(add(store, 1)).isTrue();
     assertThat(read(store, 1)).isEqualTo(batches.get(1));
     assertThat(add(store, 100)).as("it has this one").isTrue();
+  }
+
+  @ParameterizedTest(name = "it restarts: {0}")
+  @ValueSource(booleans = {true, false})
+  void aBacklogThatOutgrowsTheIndexWaitsOnDisk(boolean restarts) {
+    SimDisk disk = new SimDisk();
+    var limits = new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 120, NOW);
+    PieceStore store = overload(disk, limits);
+    store = restarts ? new PieceStore(disk, limits, new Counters()) : store;
+    while (store.upkeep(CLUSTER, NOW, 0, 0)) {
+      assertThat(store.hasExpired(0)).isFalse();
+    }
+    assertThat(store.heapBytes()).isLessThan(2 * limits.pieces() * PieceStore.PIECE_BYTES);
+
+    for (int number = 0; number < batches.size(); number++) {
+      assertThat(store.firstSlice()).isLessThanOrEqualTo(sliceOf(number));
+      assertThat(read(store, number)).as("batch %d", number).isEqualTo(batches.get(number));
+      for (int later = number; later < batches.size(); later++) {
+        assertThat(store.isLoading(sliceOf(later))).isEqualTo(read(store, later) == null);
+      }
+      store.upkeep(CLUSTER, NOW, 0, Slices.firstMicro(number));
+    }
+  }
+
+  @Test
+  void whatAnyPartitionHasReachedIsInTheIndex() {
+    PieceStore store = overload(new SimDisk(), new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 200, NOW));
+    assertThat(store.isLoading(300)).isTrue();
+
+    store.noteReached(Slices.firstMicro(300));
+    store.upkeep(CLUSTER, NOW, 0, 0);
+    assertThat(IntStream.rangeClosed(0, 300)).allMatch(number -> read(store, number) != null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "full-index-beside-a-quick-partition", withExceptions = AssertionError.class)
+  void theBacklogOfOnePartitionIsKeptWhileAnotherKeepsUp() {
+    var limits = new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 120, NOW);
+    PieceStore store = new PieceStore(new SimDisk(), limits, new Counters());
+    for (int number = 0; number < batches.size(); number++) {
+      store.noteReached(Slices.firstMicro(number));
+      store.upkeep(CLUSTER, Slices.firstMicro(number + 1), 0, 0);
+      add(store, number);
+    }
+
+    assertThat(store.hasExpired(sliceOf(0))).isFalse();
+  }
+
+  @Test
+  void onlyUncheckedPiecesTakeTheArchivesRoom() {
+    var limits = new PieceStore.Limits(256, 512, 4096, 1_000, NOW, 1 << 16);
+    SimDisk disk = new SimDisk();
+    disk.isShort = false;
+    PieceStore store = overload(disk, limits);
+    assertThat(IntStream.range(0, 400)).allMatch(number -> read(store, number) != null);
+    assertThat(store.borrowedBytes()).isEqualTo(store.bytes() - limits.diskBytes()).isPositive();
+
+    store.upkeep(CLUSTER, NOW, 0, NOW);
+    assertThat(store.borrowedBytes()).isZero();
+  }
+
+  /** The batches come as they are made, and none is checked. */
+  private PieceStore overload(SegmentFiles files, PieceStore.Limits limits) {
+    PieceStore store = new PieceStore(files, limits, new Counters());
+    for (int number = 0; number < batches.size(); number++) {
+      store.upkeep(CLUSTER, Slices.firstMicro(number + 1), 0, 0);
+      assertThat(add(store, number)).isTrue();
+    }
+    store.upkeep(CLUSTER, NOW, 0, 0);
+    return store;
   }
 
   @Test
@@ -311,6 +385,10 @@ class PieceStoreTest {
       store.upkeep(CLUSTER, NOW, neededFrom, NOW);
     }
     return store;
+  }
+
+  private long sliceOf(int number) {
+    return BatchHeader.read(batches.get(number)).slice();
   }
 
   private boolean add(PieceStore store, int number) {

@@ -89,6 +89,7 @@ public final class ArchiveKeeper {
   private volatile long now;
   private volatile long bytes;
   private volatile Archive.Turnover turnover = new Archive.Turnover(0, 0);
+  private volatile long lentBytes;
   private volatile long firstSlice;
   private volatile boolean hasItsShare;
   private volatile boolean isStopped;
@@ -128,6 +129,11 @@ public final class ArchiveKeeper {
   /** What it takes on disk. Any thread may ask. */
   public long bytes() {
     return bytes;
+  }
+
+  /** Leaves so much of its size to the log's backlog. Any thread may call it. */
+  public void lend(long toLog) {
+    lentBytes = toLog;
   }
 
   /** Whether it has fetched the old slices that have too few copies. Any thread may ask. */
@@ -251,6 +257,7 @@ public final class ArchiveKeeper {
     opened = null;
     try {
       open = open != null ? open : open();
+      open.room.lend(lentBytes, config.archiveBytes);
       // Slices that find no room wait for it, as far as the queue holds them.
       for (boolean writes = true; open.room.make(now) && writes && slices > 0; slices--) {
         sendToBackups();

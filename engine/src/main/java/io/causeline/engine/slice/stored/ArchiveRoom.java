@@ -112,6 +112,13 @@ final class ArchiveRoom {
     othersHaveCopies = true;
   }
 
+  /** Drops the oldest slices until it leaves so much of its size free. */
+  void lend(long bytes, long size) throws IOException {
+    for (boolean more = bytes > 0; more && archive.bytes() > size - bytes; ) {
+      more = archive.dropOldest();
+    }
+  }
+
   private boolean costsLittle(ArchiveFiles.Room room) {
     long left = archive.bytes() - Math.max(-room.spareBytes(), archive.oldestBytes());
     return left >= bytesBeforeShortage / 4 * 3

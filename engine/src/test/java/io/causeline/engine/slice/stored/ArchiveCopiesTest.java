@@ -42,6 +42,20 @@ class ArchiveCopiesTest {
   }
 
   @Test
+  void anArchiveLeavesTheRoomThatItLendsAndThenGrowsBack() {
+    var cluster = new ArchiveCluster(3, 3, SMALL);
+    cluster.pass(80);
+    cluster.get(0).old.lend(SMALL / 2);
+    cluster.pass(10);
+    assertThat(cluster.get(0).disk.bytes()).isBetween(SMALL / 4, SMALL * 55 / 100);
+    assertThat(cluster.copies(cluster.present - 150, cluster.present - 1)).containsOnly(3);
+
+    cluster.get(0).old.lend(0);
+    cluster.pass(60);
+    assertThat(cluster.get(0).disk.bytes()).isGreaterThan(SMALL * 3 / 4);
+  }
+
+  @Test
   void fetchedSlicesExpireByTheirOwnAge() {
     var cluster = new ArchiveCluster(3, 3, ROOMY);
     cluster.config.archiveMicros = 300_000_000;

@@ -1,0 +1,41 @@
+# A backlog takes all the room that there is before it is dropped
+
+## The problem
+
+[A full log drops its oldest time](a-full-log-drops.md), though the agents have been told that it is stored (L6). It did so at either of two limits, each with room to spare beside it:
+
+- At `--log-size`, while the archive's room held only checked slices, or nothing.
+- When the index of its pieces had filled its share of the heap, however empty the disk was. A gigabyte indexes 3.5 minutes of 400 nodes, or twice that of unchecked time.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Refuse new batches, as 0.7.0 did | Each spool overflows at a time of its own, which puts every key in doubt |
+| Lend only the archive's unused room | An archive that has run for a day has none |
+| Move a backlog into the archive | That holds linked slices, and linking is the work for which there is no time |
+| Keep fewer copies of a backlog | One death would then lose it. A segment also mixes own and spare copies |
+| **Let unchecked pieces take three quarters of `--archive-size`** | The archive drops its oldest slices early. The backlog would push them out once it is checked, unless the overload lasts |
+| A larger share of the heap for the index | Checking needs the heap most in an overload |
+| **Take the newest pieces out of the index, and read them again when checking nears** | Each is read from disk once more. A story of that time finds its records missing |
+
+A shelved slice counts as loading, as after a restart, so its owner waits and no peer is told that there is nothing. Pieces that span slices stay in the index, since they vouch for other slices.
+Only time that no partition has reached is shelved. Otherwise the partitions that keep up would lose their searches for the sake of one that does not.
+
+## A holder that calls a piece too old
+
+It does count as one of the three copies. That loses nothing by itself. A piece is too old only where the log has dropped its whole slice, so it ends up with the same holders as that slice's other pieces,
+as if it had come a moment before the drop. A fourth monitor could keep the one piece, but could link nothing from it. So this was left, and the drop was mended.
+
+## Measured
+
+| Run | Before | After |
+|---|---|---|
+| `full-log.py`'s burst on logs of 32 MB, with room in the archives, one run each | Time was skipped, and 291 of 332 violations had reports | The logs grew to 67 MB, nothing was skipped, and 357 of 357 had reports |
+| Simulated backlog of 52 s, with indexes for 17 s, and two monitors killed in it | Time was skipped | Every violation has its report and its whole chain |
+
+## What is left
+
+- A backlog beyond both sizes is still dropped, under a gap. So is one beyond `--log-size` on a disk that is nearly full.
+- A log that is full drops its copy though another monitor, which is none of that slice's holders, has room. Such a slice is lost only if all three holders are full.
+- If one partition keeps up and another falls behind by the whole index, the latter's time is dropped (full-index-beside-a-quick-partition). Shelving the middle would need searches that read a shelf.
