@@ -19,7 +19,7 @@
 | A larger share of the heap for the index | Checking needs the heap most in an overload |
 | **Take the newest pieces out of the index, and read them again when checking nears** | Each is read from disk once more. A story of that time finds its records missing |
 
-A shelved slice counts as loading, as after a restart, so its owner waits and no peer is told that there is nothing. Pieces that span slices stay in the index, since they vouch for other slices.
+A shelved slice counts as loading, as after a restart, so its owner waits and a peer that fetches it is told to ask again. Pieces that span slices stay in the index, since they vouch for other slices.
 Only time that no partition has reached is shelved. Otherwise the partitions that keep up would lose their searches for the sake of one that does not.
 
 ## A holder that calls a piece too old
@@ -27,12 +27,19 @@ Only time that no partition has reached is shelved. Otherwise the partitions tha
 It does count as one of the three copies. That loses nothing by itself. A piece is too old only where the log has dropped its whole slice, so it ends up with the same holders as that slice's other pieces,
 as if it had come a moment before the drop. A fourth monitor could keep the one piece, but could link nothing from it. So this was left, and the drop was mended.
 
+## What went wrong
+
+The first version indexed again all that any partition had reached. After a takeover the other partitions ran ahead, filled the index, and pushed out what the slow ones had yet to check. They now wait for room.
+That wait can outlast the 5 s for which a fetch is tried, so a holder says when it has the pieces shelved.
+
+With an index for under about 20 s, the read-ahead and a takeover's replay alone fill it. The simulation then still had gaps at 17 s, and none at 33 s.
+
 ## Measured
 
 | Run | Before | After |
 |---|---|---|
 | `full-log.py`'s burst on logs of 32 MB, with room in the archives, one run each | Time was skipped, and 291 of 332 violations had reports | The logs grew to 67 MB, nothing was skipped, and 357 of 357 had reports |
-| Simulated backlog of 52 s, with indexes for 17 s, and two monitors killed in it | Time was skipped | Every violation has its report and its whole chain |
+| Simulated backlog of 61 s, with indexes for 33 s, and two monitors killed in it | Time was skipped | Every violation has its report and its whole chain |
 
 ## What is left
 

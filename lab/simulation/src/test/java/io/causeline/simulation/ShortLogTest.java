@@ -5,7 +5,6 @@ import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.report.Cause;
-import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +19,7 @@ class ShortLogTest {
     try (SimLedger unused = world.ledger) {
       for (int at = 0; at < world.monitors.size(); at++) {
         world.logPieces = at < shortLogs ? 60 : 100_000;
+        world.logBytes = at < shortLogs ? 8 << 10 : 16 << 20;
         world.monitors.get(at).start();
       }
       world.addAgent();
@@ -83,7 +83,7 @@ class ShortLogTest {
   void aBacklogThatOutgrowsEveryIndexIsCheckedInFull() {
     var world = new World(1);
     try (SimLedger unused = world.ledger) {
-      world.logPieces = 200;
+      world.logPieces = 400;
       world.monitors.forEach(SimMonitor::start);
       world.addAgent();
       world.addAgent();
@@ -95,7 +95,7 @@ class ShortLogTest {
           });
       pass(world, 10 * SECOND);
       world.monitors.forEach(it -> it.microsPerSlice = 800 * MILLI);
-      pass(world, 60 * SECOND);
+      pass(world, 70 * SECOND);
       world.monitors.get(0).kill();
       world.monitors.get(1).kill();
       pass(world, 3 * SECOND);
@@ -103,7 +103,7 @@ class ShortLogTest {
       world.monitors.forEach(SimMonitor::recoverSpeed);
       pass(world, 20 * SECOND);
 
-      assertThat(world.ledger.gaps.values()).extracting(Gap::cause).containsOnly(Cause.BEHIND);
+      assertThat(world.ledger.gaps.values()).allMatch(gap -> gap.cause() == Cause.BEHIND);
       assertThat(world.oracle.unreported()).isEmpty();
       assertThat(world.ledger.reports.values()).isNotEmpty().allMatch(Report::complete);
       assertThat(world.ledger.view().overallCheckedThrough())

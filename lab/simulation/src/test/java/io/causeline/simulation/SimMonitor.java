@@ -136,7 +136,7 @@ final class SimMonitor {
       var around = new Surroundings(this::monotonic, clock, ledger, peers, this::send, counters);
       var log =
           new PieceStore.Limits(
-              16 << 10, 64 << 10, 16 << 20, world.logPieces, 30 * Timeline.SECOND);
+              16 << 10, 64 << 10, world.logBytes, world.logPieces, 30 * Timeline.SECOND);
       stages = new Stages(around, this, new Stages.Limits(log, 16 << 20, new HeapPool(192 << 20)));
     }
 

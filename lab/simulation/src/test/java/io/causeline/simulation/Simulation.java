@@ -35,6 +35,9 @@ final class Simulation {
   /** About 11 s of checked time, or twice that of unchecked time. */
   private static final int SMALL_LOG_PIECES = 200;
 
+  /** A backlog leaves the index, so only the disk limits it. */
+  private static final int SMALL_LOG_BYTES = 64 << 10;
+
   private static final long CHECKPOINT_ROUND = 15 * SECOND;
 
   /** The kinds of run. */
@@ -86,6 +89,7 @@ final class Simulation {
     faults = new Faults(world);
     if (scenario == Scenario.FULL_LOG) {
       world.logPieces = SMALL_LOG_PIECES;
+      world.logBytes = SMALL_LOG_BYTES;
     }
   }
 

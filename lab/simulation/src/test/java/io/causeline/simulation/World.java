@@ -35,6 +35,9 @@ final class World {
   /** How many pieces a monitor's log has room for, from its next start on. */
   int logPieces = 100_000;
 
+  /** The same for its disk. */
+  long logBytes = 16 << 20;
+
   /** Whether monitors keep an archive, from their next start on. */
   boolean archives = true;
 

@@ -26,7 +26,7 @@ public enum Topic {
   TIME_ASKED,
   TIME_TOLD;
 
-  public static final int PROTOCOL_VERSION = 14;
+  public static final int PROTOCOL_VERSION = 15;
 
   private static final Topic[] ALL = values();
 

@@ -26,18 +26,22 @@ public record Fetch(long slice, boolean fromSpools, List<Wanted> nodes) {
    *
    * @param nothing the sender had no piece to send
    * @param beyondSpools the nodes whose agents are connected to the sender, and no longer have them
+   * @param shelved it has pieces of the slice that it can send only later
    */
-  record Answer(long slice, boolean nothing, List<Integer> beyondSpools) {
+  record Answer(long slice, boolean nothing, List<Integer> beyondSpools, boolean shelved) {
     byte[] encode() {
       ByteWriter out = new ByteWriter().varint(slice);
-      out.int8(nothing ? 1 : 0).varint(beyondSpools.size());
+      out.int8(nothing ? 1 : 0).int8(shelved ? 1 : 0).varint(beyondSpools.size());
       beyondSpools.forEach(out::varint);
       return out.toArray();
     }
 
     static Answer decode(byte[] body) {
       ByteReader in = new ByteReader(body);
-      return new Answer(in.varint(), in.int8() != 0, in.list(ByteReader::count));
+      long slice = in.varint();
+      boolean nothing = in.int8() != 0;
+      boolean shelved = in.int8() != 0;
+      return new Answer(slice, nothing, in.list(ByteReader::count), shelved);
     }
   }
 

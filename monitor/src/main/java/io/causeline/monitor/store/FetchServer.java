@@ -40,7 +40,11 @@ public final class FetchServer {
 
   /** Call it on the thread that runs the intake. */
   public void serve(String asker, Fetch fetch) {
-    if (store.isLoading(fetch.slice()) || around.links().isBackedUp(asker)) {
+    if (store.hasShelved(fetch.slice())) {
+      var later = new Fetch.Answer(fetch.slice(), false, List.of(), true);
+      around.links().send(asker, Topic.FETCH_ANSWERED, later.encode());
+      return;
+    } else if (store.isLoading(fetch.slice()) || around.links().isBackedUp(asker)) {
       return;
     }
     List<Integer> beyondSpools = new ArrayList<>();
@@ -53,7 +57,7 @@ public final class FetchServer {
     reader.execute(
         () -> {
           boolean nothing = sendPieces(asker, fetch) == 0;
-          var answer = new Fetch.Answer(fetch.slice(), nothing, beyondSpools);
+          var answer = new Fetch.Answer(fetch.slice(), nothing, beyondSpools, false);
           around.links().send(asker, Topic.FETCH_ANSWERED, answer.encode());
         });
   }

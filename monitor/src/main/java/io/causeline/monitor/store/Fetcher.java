@@ -48,7 +48,7 @@ public final class Fetcher implements PieceSource {
 
   /** The search for one slice's pieces. Times are on the monotonic clock. */
   private static final class Hunt {
-    final long begunAt;
+    long begunAt;
     long calledAt;
     final Map<String, Long> askedAt = new HashMap<>();
     final Set<Integer> nodes = new HashSet<>();
@@ -183,6 +183,11 @@ public final class Fetcher implements PieceSource {
     Fetch.Answer answer = Fetch.Answer.decode(body);
     Hunt hunt = hunts.get(answer.slice());
     if (hunt == null) {
+      return;
+    }
+    if (answer.shelved()) {
+      // The pieces are safe, so the wait for them has no limit. It asks again after a while.
+      hunt.begunAt = around.monotonic().getAsLong();
       return;
     }
     hunt.awaited.remove(peer);

@@ -94,8 +94,13 @@ public final class PieceStore {
 
   /** Whether pieces of the slice may be on the disk, and not yet in the index. */
   public boolean isLoading(long slice) {
+    return !isOpen() || slice <= unloadedThrough || hasShelved(slice);
+  }
+
+  /** Whether the reason is that checking has yet to come near the slice. */
+  boolean hasShelved(long slice) {
     Segments open = segments;
-    return open == null || slice <= unloadedThrough || open.hasShelved(slice);
+    return open != null && open.hasShelved(slice);
   }
 
   /** Some partition has come to this time, so the pieces up to it must be in the index. */
@@ -261,7 +266,7 @@ public final class PieceStore {
 
   private void unshelve(Segments from) {
     try {
-      from.unshelve(reached.get(), firstKept);
+      from.unshelve(reached.get(), checkedThrough, firstKept);
     } catch (IOException e) {
       counters.warn(Counters.Count.DISK_ERRORS, "cannot read stored batches: " + e);
     }

@@ -234,23 +234,34 @@ final class Segments {
     return leaving;
   }
 
-  /** Indexes again what checking needs next. What cannot be read is fetched from other monitors. */
-  void unshelve(long reached, long firstKept) throws IOException {
-    long through = Slices.of(reached + READ_AHEAD_MICROS);
-    for (Segment segment : List.copyOf(shelves.keySet())) {
-      long first = Objects.requireNonNull(shelves.get(segment)).first;
-      if (first <= through) {
-        try {
-          ByteBuffer content = ByteBuffer.allocate(segment.size);
-          files.read(segment.id, 0, content);
-          content.flip().position(Math.min(HEAD_BYTES, content.limit()));
-          piecesIn(content, segment).stream()
-              .filter(piece -> piece.isShelvedFrom(Math.max(first, firstKept)))
-              .forEach(this::add);
-        } finally {
-          shelves.remove(segment);
-        }
+  /**
+   * Indexes again what checking needs next. Partitions that are ahead wait for room, since the
+   * index would otherwise drop what the slowest has yet to check.
+   */
+  void unshelve(long reached, long checkedThrough, long firstKept) throws IOException {
+    long wanted = Slices.of(reached + READ_AHEAD_MICROS);
+    long urgent = Slices.of(checkedThrough + 2 * READ_AHEAD_MICROS);
+    var earliestFirst = new ArrayList<>(Map.copyOf(shelves).entrySet());
+    earliestFirst.sort(Comparator.comparingLong(it -> it.getValue().first));
+    for (var next : earliestFirst) {
+      Shelf shelf = next.getValue();
+      boolean fits = pieces() + shelf.pieces <= limits.pieces() * 3 / 2;
+      if (shelf.first > wanted || (shelf.first > urgent && !fits)) {
+        break;
       }
+      unshelve(next.getKey(), Math.max(shelf.first, firstKept));
+    }
+  }
+
+  /** What cannot be read is then fetched from other monitors. */
+  private void unshelve(Segment segment, long from) throws IOException {
+    try {
+      ByteBuffer content = ByteBuffer.allocate(segment.size);
+      files.read(segment.id, 0, content);
+      content.flip().position(Math.min(HEAD_BYTES, content.limit()));
+      piecesIn(content, segment).stream().filter(it -> it.isShelvedFrom(from)).forEach(this::add);
+    } finally {
+      shelves.remove(segment);
     }
   }
 

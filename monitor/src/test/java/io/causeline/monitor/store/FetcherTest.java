@@ -62,6 +62,16 @@ class FetcherTest {
   }
 
   @Test
+  void aPieceThatAHolderHasShelvedIsWaitedFor() {
+    byte[] later = new Fetch.Answer(SLICE, false, List.of(), true).encode();
+    for (int turn = 0; turn < 200; turn++) {
+      assertThat(givesUp(NodeState.Status.EXITED)).isFalse();
+      cluster.takeReceivers().forEach(peer -> fetcher.answered(peer, later));
+      cluster.pass(100_000);
+    }
+  }
+
+  @Test
   void aLiveNodesPieceIsLostOnceItsSpoolLacksIt() {
     IntStream.range(0, 8).forEach(unused -> round(NodeState.Status.LIVE, List.of(NODE)));
 
@@ -73,7 +83,7 @@ class FetcherTest {
     givesUp(status);
     cluster.sent.forEach(sent -> fetches.add(Fetch.decode(sent.body())));
     List<String> asked = cluster.takeReceivers();
-    byte[] answer = new Fetch.Answer(SLICE, true, beyondSpools).encode();
+    byte[] answer = new Fetch.Answer(SLICE, true, beyondSpools, false).encode();
     asked.forEach(peer -> fetcher.answered(peer, answer));
     return asked;
   }

@@ -260,13 +260,14 @@ class PieceStoreTest {
   }
 
   @Test
-  void whatAnyPartitionHasReachedIsInTheIndex() {
+  void aQuickPartitionGoesOnAsFarAsTheIndexHasRoom() {
     PieceStore store = overload(new SimDisk(), new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 200, NOW));
-    assertThat(store.isLoading(300)).isTrue();
+    assertThat(store.isLoading(240)).isTrue();
 
-    store.noteReached(Slices.firstMicro(300));
+    store.noteReached(NOW);
     store.upkeep(CLUSTER, NOW, 0, 0);
-    assertThat(IntStream.rangeClosed(0, 300)).allMatch(number -> read(store, number) != null);
+    assertThat(IntStream.rangeClosed(0, 240)).allMatch(number -> read(store, number) != null);
+    assertThat(store.isLoading(350)).isTrue();
   }
 
   @Test
