@@ -99,6 +99,7 @@ public final class Exchange {
             stages.marks,
             peers,
             node -> stages.store.index().newest(node),
+            node -> connectedNodes().anyMatch(it -> it == node),
             stages.intake::flagTimeBeforeJoining);
     unknownClasses = new UnknownClasses(around.ledger(), stages.marks, machine.compilerThread());
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());

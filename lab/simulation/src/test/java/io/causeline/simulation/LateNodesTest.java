@@ -13,6 +13,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -91,6 +92,50 @@ class LateNodesTest {
     assertThat(Incident.of(world.ledger.gaps.values()))
         .singleElement()
         .matches(it -> it.head().reason().equals("node-0 fell silent"));
+  }
+
+  @Test
+  void anUnrelatedJvmsDeathPutsNoRuleUnderTheOverdueGap() {
+    addBystander().killProcess();
+    pass(15 * SECOND);
+
+    assertThat(world.ledger.gaps.values()).isNotEmpty().noneMatch(gap -> gap.cause() == Cause.BEHIND);
+    assertThat(world.oracle.longestLag).isLessThan(7_500 * MILLI);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unrelated-machine-lost", withExceptions = AssertionError.class)
+  void norDoesTheLossOfItsMachineDelayAnyRule() {
+    addBystander().kill();
+    pass(15 * SECOND);
+
+    assertThat(world.oracle.longestLag).isLessThan(5 * SECOND);
+  }
+
+  @Test
+  void anUnrelatedJvmThatIsOnlyLateIsWaitedFor() {
+    addBystander().holdBatchesFor(7 * SECOND);
+    pass(12 * SECOND);
+
+    assertThat(world.ledger.gaps).isEmpty();
+  }
+
+  @Test
+  void soIsAKilledOneThatHadPeersForItsSpoolMayBeFound() {
+    SimAgent related = addBystander();
+    related.recorder().associated(1);
+    pass(SECOND);
+    related.killProcess();
+    pass(8 * SECOND);
+
+    assertThat(world.ledger.roster()).allMatch(node -> node.status() == NodeState.Status.LIVE);
+  }
+
+  private SimAgent addBystander() {
+    SimAgent bystander = world.addAgent();
+    bystander.isBystander = true;
+    pass(6 * SECOND);
+    return bystander;
   }
 
   @Test

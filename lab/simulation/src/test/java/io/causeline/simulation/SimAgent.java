@@ -40,6 +40,9 @@ final class SimAgent {
   /** Whether it is killed as it joins, and ended at once by a finder of its files. */
   boolean diesOnJoining;
 
+  /** It takes no part in the workload, and says that it has no peers. */
+  boolean isBystander;
+
   private final World world;
   private final Timeline timeline;
   private final long token;
@@ -231,6 +234,9 @@ final class SimAgent {
         memory =
             new MemoryNode(
                 node, CapturePlan.decode(plan), 1 << 12, this::nanos, SimAgent.this::store);
+        if (isBystander) {
+          memory.recorder().watchesPeers();
+        }
       } else if (message instanceof AgentMessage.Ack ack) {
         acked = Math.max(acked, Math.min(ack.batch(), spool.size() - 1));
         heardAt = timeline.now();

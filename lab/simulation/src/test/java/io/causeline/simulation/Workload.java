@@ -122,7 +122,7 @@ final class Workload {
 
     private void begin() {
       for (String kind : List.of("Shipment", "Payment", "Dock", "Truck")) {
-        List<SimAgent> nodes = world.agents.stream().filter(SimAgent::running).toList();
+        List<SimAgent> nodes = world.agents.stream().filter(it -> it.running() && !it.isBystander).toList();
         if (nodes.isEmpty()) {
           return;
         }

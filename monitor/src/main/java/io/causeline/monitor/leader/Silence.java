@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Silence {
   private final NodeMarks marks;
   private final Peers peers;
   private final IntFunction<@Nullable BatchHeader> newestHere;
+  private final IntPredicate isConnected;
   private final Consumer<NodeState> neverHeard;
   private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Advance> advances = new HashMap<>();
@@ -66,7 +68,9 @@ public final class Silence {
       NodeMarks marks,
       Peers peers,
       IntFunction<@Nullable BatchHeader> newestHere,
+      IntPredicate isConnected,
       Consumer<NodeState> neverHeard) {
+    this.isConnected = isConnected;
     this.newestHere = newestHere;
     this.ledger = ledger;
     this.marks = marks;
@@ -103,7 +107,7 @@ public final class Silence {
         flagIfItOnlyStoodIn(node, now);
       } else if (!beingWritten.contains(node.id())) {
         boolean isToBlame = mayBlame && !excusedAt.containsKey(node.id());
-        judge(node, marks.of(node.id()), isToBlame, afterOutage, checked, now);
+        judge(node, view, isToBlame, afterOutage, now);
       }
     }
   }
@@ -124,11 +128,12 @@ public final class Silence {
 
   private void judge(
       NodeState node,
-      NodeMarks.Mark mark,
+      View view,
       boolean mayBlame,
       boolean afterOutage,
-      long checked,
       long now) {
+    NodeMarks.Mark mark = marks.of(node.id());
+    long checked = view.overallCheckedThrough();
     long heard = Math.max(mark.watermark(), node.joinedAt());
     Advance advance = advances.get(node.id());
     if (advance == null || advance.watermark() != heard) {
@@ -152,7 +157,8 @@ public final class Silence {
     } else if ((unheardFor > Timing.NODE_AWAITED && !backlogHasArrived(node, unheardFor, now))
         // A node that its cluster has removed, unheard since, gets only the time to change
         // monitors.
-        || (unheardFor > Timing.AGENT_RESENDS && !arriving && mark.removedAt() > heard)) {
+        || (unheardFor > Timing.AGENT_RESENDS && !arriving && mark.removedAt() > heard)
+        || (unheardFor > Timing.NODE_SILENT && !arriving && onlyDelaysOthers(mark, view))) {
       if (mark.watermark() == 0 && Joins.mayBeUnread(node, checked)) {
         neverHeard.accept(node);
       }
@@ -161,6 +167,17 @@ public final class Silence {
         && (!node.isLate() || (!arriving && heard > node.lateSince()))) {
       write(node, ledger.noteLate(node.id(), since));
     }
+  }
+
+  /**
+   * A late or frozen node keeps its connection, so one with none has probably died. If it had no
+   * ties, going on without it leaves most verdicts of the other nodes alone.
+   */
+  private boolean onlyDelaysOthers(NodeMarks.Mark mark, View view) {
+    return mark.company() == NodeMarks.Company.NONE
+        && !isConnected.test(mark.node())
+        && view.roster().stream()
+            .anyMatch(it -> it.status() == NodeState.Status.LIVE && isConnected.test(it.id()));
   }
 
   /** This monitor holds some of its slices, and so has their pieces before any is confirmed. */
