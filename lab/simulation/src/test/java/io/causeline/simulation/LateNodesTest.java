@@ -13,9 +13,9 @@ import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Checking waits for a node whose records are late, for as long as reports can still be in time.
@@ -99,7 +99,9 @@ class LateNodesTest {
     addBystander().killProcess();
     pass(15 * SECOND);
 
-    assertThat(world.ledger.gaps.values()).isNotEmpty().noneMatch(gap -> gap.cause() == Cause.BEHIND);
+    assertThat(world.ledger.gaps.values())
+        .isNotEmpty()
+        .noneMatch(gap -> gap.cause() == Cause.BEHIND);
     assertThat(world.oracle.longestLag).isLessThan(7_500 * MILLI);
   }
 

@@ -122,7 +122,8 @@ final class Workload {
 
     private void begin() {
       for (String kind : List.of("Shipment", "Payment", "Dock", "Truck")) {
-        List<SimAgent> nodes = world.agents.stream().filter(it -> it.running() && !it.isBystander).toList();
+        List<SimAgent> nodes =
+            world.agents.stream().filter(it -> it.running() && !it.isBystander).toList();
         if (nodes.isEmpty()) {
           return;
         }

@@ -126,12 +126,7 @@ public final class Silence {
         && heard.get(0) - checked < Timing.AGENT_RESENDS;
   }
 
-  private void judge(
-      NodeState node,
-      View view,
-      boolean mayBlame,
-      boolean afterOutage,
-      long now) {
+  private void judge(NodeState node, View view, boolean mayBlame, boolean afterOutage, long now) {
     NodeMarks.Mark mark = marks.of(node.id());
     long checked = view.overallCheckedThrough();
     long heard = Math.max(mark.watermark(), node.joinedAt());

@@ -21,7 +21,9 @@ public final class NodeMarks {
   /** What a node has said of its ties. A later constant overrules an earlier one. */
   public enum Company {
     UNKNOWN,
-    /** It has had no peer, entity or persistent actor, so its loss leaves others' verdicts alone. */
+    /**
+     * It has had no peer, entity or persistent actor, so its loss leaves others' verdicts alone.
+     */
     NONE,
     SOME
   }
@@ -33,7 +35,8 @@ public final class NodeMarks {
    * @param exited its last batch is confirmed
    * @param removedAt when a cluster last removed it
    */
-  public record Mark(int node, long nextBatch, long watermark, boolean exited, long removedAt, Company company) {
+  public record Mark(
+      int node, long nextBatch, long watermark, boolean exited, long removedAt, Company company) {
     public Mark(int node, long nextBatch, long watermark, boolean exited, long removedAt) {
       this(node, nextBatch, watermark, exited, removedAt, Company.UNKNOWN);
     }
@@ -44,7 +47,13 @@ public final class NodeMarks {
     }
 
     static Mark read(ByteReader in) {
-      return new Mark(in.count(), in.varint(), in.varint(), in.int8() != 0, in.varint(), in.oneOf(Company.values()));
+      return new Mark(
+          in.count(),
+          in.varint(),
+          in.varint(),
+          in.int8() != 0,
+          in.varint(),
+          in.oneOf(Company.values()));
     }
 
     private Mark mergedWith(Mark other) {
@@ -70,7 +79,11 @@ public final class NodeMarks {
   /** Takes what a notice in one of the node's batches says of its {@link Company}. */
   public void noteCompany(int node, Notice notice) {
     if (notice instanceof Notice.Ties ties) {
-      boolean hasNone = ties.inTouch().isEmpty() && ties.parted().isEmpty() && ties.removed().isEmpty() && !ties.hostsEntities();
+      boolean hasNone =
+          ties.inTouch().isEmpty()
+              && ties.parted().isEmpty()
+              && ties.removed().isEmpty()
+              && !ties.hostsEntities();
       merge(new Mark(node, 0, 0, false, 0, hasNone ? Company.NONE : Company.SOME));
     } else if (notice instanceof Notice.Associated || notice instanceof Notice.Peer) {
       merge(new Mark(node, 0, 0, false, 0, Company.SOME));

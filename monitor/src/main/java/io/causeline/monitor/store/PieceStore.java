@@ -69,7 +69,12 @@ public final class PieceStore {
    * @param archiveBytes how much of the archive's room it may take for what is not yet checked
    */
   public record Limits(
-      int segmentBytes, long memoryBytes, long diskBytes, long pieces, long ageMicros, long archiveBytes) {
+      int segmentBytes,
+      long memoryBytes,
+      long diskBytes,
+      long pieces,
+      long ageMicros,
+      long archiveBytes) {
     /** With no archive beside it. */
     public Limits(int segmentBytes, long memoryBytes, long diskBytes, long pieces, long ageMicros) {
       this(segmentBytes, memoryBytes, diskBytes, pieces, ageMicros, 0);

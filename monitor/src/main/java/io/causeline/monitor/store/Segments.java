@@ -5,6 +5,7 @@ import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.monitor.store.SegmentFiles.Caching;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Slices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -15,10 +16,9 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import io.causeline.wire.Slices;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Batches in the order of their arrival: the newest in a fixed amount of memory, and all of them on
  * disk as far as the disk keeps up. No lock is held during I/O, so appending never waits for it.
  *
- * <p>A backlog that outgrows the index is <em>shelved</em>: its newest pieces stay on disk, and leave
- * the index until checking comes near them. See journal/decisions/room-for-a-backlog.md.
+ * <p>A backlog that outgrows the index is <em>shelved</em>: its newest pieces stay on disk, and
+ * leave the index until checking comes near them. See journal/decisions/room-for-a-backlog.md.
  *
  * <p>A segment is a format number and the cluster's id, then for each batch its length, checksum
  * and bytes.
@@ -282,7 +282,8 @@ final class Segments {
 
   /** On a disk that is nearly full, it keeps what it has borrowed, and takes no more. */
   synchronized void borrow(boolean diskHasRoom) {
-    lentBytes = diskHasRoom || !isLoaded() ? limits.archiveBytes() : Math.min(lentBytes, borrowedBytes());
+    lentBytes =
+        diskHasRoom || !isLoaded() ? limits.archiveBytes() : Math.min(lentBytes, borrowedBytes());
   }
 
   void append(BatchHeader header, byte[] batch, boolean likelyRead) {

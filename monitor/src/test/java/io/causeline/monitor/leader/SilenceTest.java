@@ -66,7 +66,13 @@ class SilenceTest {
     FiveMonitors monitors = new FiveMonitors();
     NodeMarks marks = new NodeMarks();
     Silence silence =
-        new Silence(ledger, marks, monitors.surroundings().peers(), node -> null, node -> true, neverHeard -> {});
+        new Silence(
+            ledger,
+            marks,
+            monitors.surroundings().peers(),
+            node -> null,
+            node -> true,
+            neverHeard -> {});
     int node = store.view().roster().get(0).id();
     now += 20 * SECOND;
     long heard = now;

@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PieceStoreTest {
   private static final long CLUSTER = 7;
@@ -261,7 +261,8 @@ class PieceStoreTest {
 
   @Test
   void aQuickPartitionGoesOnAsFarAsTheIndexHasRoom() {
-    PieceStore store = overload(new SimDisk(), new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 200, NOW));
+    PieceStore store =
+        overload(new SimDisk(), new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 200, NOW));
     assertThat(store.isLoading(240)).isTrue();
 
     store.noteReached(NOW);
@@ -271,7 +272,9 @@ class PieceStoreTest {
   }
 
   @Test
-  @ExpectedToFail(value = "full-index-beside-a-quick-partition", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "full-index-beside-a-quick-partition",
+      withExceptions = AssertionError.class)
   void theBacklogOfOnePartitionIsKeptWhileAnotherKeepsUp() {
     var limits = new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 120, NOW);
     PieceStore store = new PieceStore(new SimDisk(), limits, new Counters());
