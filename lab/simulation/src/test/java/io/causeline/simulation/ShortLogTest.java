@@ -71,7 +71,8 @@ class ShortLogTest {
           });
       pass(world, 25 * SECOND);
 
-      assertThat(world.ledger.view().counts()).hasEntrySatisfying("paid", it -> assertThat(it.unchecked()).isZero());
+      assertThat(world.ledger.view().counts())
+          .hasEntrySatisfying("paid", it -> assertThat(it.unchecked()).isZero());
       assertThat(world.ledger.reports.values())
           .filteredOn(report -> report.rule().equals("paid"))
           .hasSizeGreaterThan(50)
