@@ -6,7 +6,7 @@
 
 **Cause.** A monitor counted as absent unless its ledger answered. The ledger's port was closed while it checked its database, between two instances, and on a full disk.
 
-**Fix.** The port opens before the check, and a refusal from it counts as a sign of life. So do the monitor's heartbeats. While any absent voter shows such a sign, `status` names it and gives no such advice, and `monitors recover` refuses to go without it.
+**Fix.** The port opens before the check, and a refusal from it counts as a sign of life. So do the monitor's heartbeats. While any absent voter shows such a sign, `status` names it and gives no such advice, and `monitors recover` refuses to go without it. On starved cores the advice still came and went, as single calls timed out, so it is also held back for 10 s after a voter last answered (`SurveyTest`).
 
 **Test.** `DiskTest.nobodyIsAdvisedOrAllowedToRecoverWithoutAMonitorThatRuns`. **Cost.** A monitor whose disk is dead must be stopped before a recovery without it.
 

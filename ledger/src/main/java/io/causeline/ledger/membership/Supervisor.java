@@ -367,7 +367,7 @@ public final class Supervisor implements AutoCloseable {
       join(current, leader);
     } else {
       transfer.forgetPutOff();
-      Recovery plan = Recovery.plan(answers, survey::isUp, System.currentTimeMillis());
+      Recovery plan = Recovery.plan(answers, survey::mayBeUp, System.currentTimeMillis());
       problem = explain(plan, answers);
       Optional<Proposal> offered = Founding.offered(current.self(), plan, answers);
       if (offered.isPresent()) {
@@ -487,7 +487,7 @@ public final class Supervisor implements AutoCloseable {
     ReplicaStatus leader = leaderAmong(answers).orElse(null);
     if (leader == null) {
       contact().onLeaderless(answers);
-      Recovery plan = Recovery.plan(answers, survey::isUp, 0);
+      Recovery plan = Recovery.plan(answers, survey::mayBeUp, 0);
       problem = explain(plan, answers);
       boolean hopeless = !Election.hasMajority(answers);
       boolean copying = answers.stream().anyMatch(one -> one.phase() == Phase.COPYING);

@@ -1,5 +1,7 @@
 package io.causeline.ledger.membership;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.group.Membership;
@@ -34,6 +36,9 @@ final class Survey {
   /** The names of those whose last standing was of another cluster. They count as down. */
   private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
+  /** By address, when it last answered. One that has refused a connection since is left out. */
+  private final Map<String, Long> heardAtNanos = new ConcurrentHashMap<>();
+
   private volatile Predicate<String> runs = name -> false;
 
   Survey(PeerCalls peers, List<Member> founders) {
@@ -61,6 +66,7 @@ final class Survey {
                         .call(address, Call.STANDING, question)
                         .whenComplete(
                             (reply, failure) -> {
+                              noteOutcome(address, failure);
                               if (failure != null && PeerCalls.wasAnswered(failure)) {
                                 notReady.add(address);
                               } else if (failure != null) {
@@ -102,6 +108,23 @@ final class Survey {
   boolean isUp(Voter absent) {
     return !ofOtherClusters.contains(absent.name())
         && (unready.contains(absent.address()) || runs.test(absent.name()));
+  }
+
+  /** The same, or it has answered lately. On busy cores a call may time out now and then. */
+  boolean mayBeUp(Voter absent) {
+    Long heardAt = heardAtNanos.get(absent.address());
+    return isUp(absent)
+        || (heardAt != null
+            && !ofOtherClusters.contains(absent.name())
+            && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardAt) < Supervisor.PATIENCE_MILLIS);
+  }
+
+  private void noteOutcome(String address, @Nullable Throwable failure) {
+    if (failure == null || PeerCalls.wasAnswered(failure)) {
+      heardAtNanos.put(address, System.nanoTime());
+    } else if (!PeerCalls.timedOut(failure)) {
+      heardAtNanos.remove(address);
+    }
   }
 
   /** The names of those of these voters that answer, in the instance that has the vote. */

@@ -184,6 +184,10 @@ public final class PeerCalls implements AutoCloseable {
     return Status.fromThrowable(failure).getCode() == Status.Code.ABORTED;
   }
 
+  public static boolean timedOut(Throwable failure) {
+    return Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
+  }
+
   boolean isClosed() {
     return closed;
   }
