@@ -1,7 +1,5 @@
 package io.causeline.ledger.membership;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.group.Membership;
@@ -12,11 +10,13 @@ import io.causeline.ledger.raft.PeerCalls;
 import io.causeline.ledger.raft.PeerCalls.Call;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +116,8 @@ final class Survey {
     return isUp(absent)
         || (heardAt != null
             && !ofOtherClusters.contains(absent.name())
-            && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardAt) < Supervisor.PATIENCE_MILLIS);
+            && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardAt)
+                < Supervisor.PATIENCE_MILLIS);
   }
 
   private void noteOutcome(String address, @Nullable Throwable failure) {

@@ -31,8 +31,20 @@ class SurveyTest {
     var voter = new Voter(other.name(), "", other.ledgerAddress());
     var own =
         new ReplicaStatus(
-            new Voter(self.name(), "", self.ledgerAddress()), self, ReplicaStatus.Phase.IDLE, 1,
-            Position.NONE, List.of(voter), List.of(), 0, false, Position.NONE, null, 1, null, false);
+            new Voter(self.name(), "", self.ledgerAddress()),
+            self,
+            ReplicaStatus.Phase.IDLE,
+            1,
+            Position.NONE,
+            List.of(voter),
+            List.of(),
+            0,
+            false,
+            Position.NONE,
+            null,
+            1,
+            null,
+            false);
     var stalls = new AtomicBoolean();
     var goesOn = new CompletableFuture<Void>();
     PeerCalls.Handler starting =
