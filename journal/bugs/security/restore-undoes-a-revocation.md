@@ -13,3 +13,6 @@
 **Cost.** People need new certificates after a restore. With another authority, so does a tool whose name is not `causeline-reader` or `causeline-admin`.
 
 **Tests.** `lab/finds/run restore-undoes-a-revocation`, and `RestoredCertificatesTest`.
+
+**What the fix broke.** An admin's certificate from the operator's own authority, with no name but its role, counted as a person's. The restore then locked out the very credential that had made it.
+Five cases of `RestoreTest` showed that in the full CI. Such a subject now counts as a tool's.

@@ -37,8 +37,11 @@ public record Caller(
   static Caller of(X509Certificate certificate) throws SSLPeerUnverifiedException {
     Access role = Credentials.accessOf(certificate);
     String name = Credentials.nameOf(certificate);
+    // A subject that has only its role names nobody.
     boolean isPerson =
-        (role == Access.READER || role == Access.ADMIN) && !name.equals(role.toolsName());
+        (role == Access.READER || role == Access.ADMIN)
+ && !name.equals(role.toolsName())
+ && !name.equals("OU=" + role.unit());
     return new Caller(
         name,
         Credentials.serialOf(certificate),

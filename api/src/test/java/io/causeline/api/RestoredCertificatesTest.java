@@ -22,6 +22,7 @@ class RestoredCertificatesTest {
           CN=ada,OU=reader             | false | -5 | false
           CN=ada,OU=reader             | false |  5 | true
           CN=causeline-admin,OU=admin  | true  | -5 | true
+          OU=admin                     | false | -5 | true
           CN=pods,OU=witness           | false | -5 | true
           """)
   void aRestoreEndsOnlyTheCertificatesOfPeopleFromBeforeIt(
