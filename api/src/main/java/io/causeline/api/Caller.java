@@ -40,8 +40,8 @@ public record Caller(
     // A subject that has only its role names nobody.
     boolean isPerson =
         (role == Access.READER || role == Access.ADMIN)
- && !name.equals(role.toolsName())
- && !name.equals("OU=" + role.unit());
+            && !name.equals(role.toolsName())
+            && !name.equals("OU=" + role.unit());
     return new Caller(
         name,
         Credentials.serialOf(certificate),
