@@ -5,7 +5,7 @@ object Zio {
 
   def play(): Unit = {
     def launch(work: Task[Any]) = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.runToFuture(work))
-    def pay(k: String) = ZIO.fromFuture(_ => capture(k))
+    def pay(k: String, millis: Int = 0) = ZIO.fromFuture(_ => capture(k, millis))
     def careless(k: String) = (if (control) pay(k).forkDaemon else pay(k).fork) *> ZIO.sleep(500.millis)
     Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(ZIO.sleep(1.millis)))
 
@@ -13,7 +13,8 @@ object Zio {
     flow("timeout", violated = "paid")((k, _) => launch(careless(k).timeout(9.seconds) *> ZIO.succeed(release(k))))
     flow("zipPar", violated = "paid")((k, _) => launch(careless(k).zipPar(ZIO.unit) *> ZIO.succeed(release(k))))
     flow("forkScoped", violated = "paid") { (k, _) =>
-      val forked = if (control) pay(k).forkDaemon else pay(k).forkScoped
+      // A child that ends before its fork has returned is quick-child-of-a-scope-is-joined.
+      val forked = if (control) pay(k, 100).forkDaemon else pay(k, 100).forkScoped
       launch(ZIO.scoped(forked *> ZIO.sleep(500.millis)) *> ZIO.succeed(release(k)))
     }
   }
