@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.code;
 
+import java.util.concurrent.CompletableFuture;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.fields.StoredField;
@@ -28,6 +29,7 @@ public final class LibraryTasks {
   }
 
   private static final int DEPTH_MAX = 8;
+  private static final int HOLDERS_MAX = 3;
 
   /**
    * What a task's class shows.
@@ -77,6 +79,31 @@ public final class LibraryTasks {
     return code != null
         && !TaskOrigins.isProxy(code.getClass())
         && TaskOrigins.originOfTask(code) == TaskOrigins.Origin.LIBRARY;
+  }
+
+  /**
+   * Whether a library's task was made with an object of the application's or a future, so that it
+   * works for somebody. Any other, such as one that fills a pool of connections, is housekeeping.
+   */
+  public static boolean servesSomebody(Object task) {
+    return servesSomebody(unwrap(task), HOLDERS_MAX);
+  }
+
+  private static boolean servesSomebody(Object held, int depthLeft) {
+    Class<?> type = held.getClass();
+    Whose whose = Whose.of(type);
+    if (whose == Whose.OWN || held instanceof CompletableFuture || type.getName().startsWith("scala.concurrent.impl.Promise")) {
+      return true;
+    } else if (whose == Whose.LISTED || depthLeft == 0) {
+      return false;
+    }
+    for (StoredField field : LAYOUTS.get(type).fixed) {
+      Object inner = field.in(held);
+      if (inner != null && inner != held && servesSomebody(inner, depthLeft - 1)) {
+        return true;
+      }
+    }
+    return workOf(held) == Work.GIVERS;
   }
 
   /** The task inside the wrappers of the JDK, the framework and Guava. */

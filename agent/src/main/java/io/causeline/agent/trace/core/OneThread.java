@@ -1,5 +1,7 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.code.PoolMaker;
@@ -111,7 +113,7 @@ public final class OneThread {
   public @Nullable OneThread queueOf(Object task) {
     PoolMaker.Order order = maker == null ? PoolMaker.Order.ALL : maker.order();
     Object worker = order == PoolMaker.Order.BY_WORKER ? Workers.of(task) : Workers.ONLY;
-    isInDoubt = order == PoolMaker.Order.UNKNOWN || worker == null;
+    isInDoubt = worker == null || (order == PoolMaker.Order.UNKNOWN && !isHousekeeping(task));
     if (worker == null || worker == Workers.ONLY) {
       return this;
     } else if (worker == Workers.NONE) {
@@ -119,6 +121,12 @@ public final class OneThread {
     }
     OneThread known = BY_WORKER.get(worker);
     return known != null ? known : BY_WORKER.update(worker, none -> new OneThread(null, true));
+  }
+
+  /** The library's own tasks keep the order that it has given them. */
+  private static boolean isHousekeeping(Object task) {
+    return Whose.of(LibraryTasks.unwrap(task).getClass()) == Whose.UNKNOWN
+        && !LibraryTasks.servesSomebody(task);
   }
 
   /** Notes that a task begins in this frame. */

@@ -57,8 +57,10 @@ public final class Givers {
     if (!frame.isRecorded() || (running != null && LibraryTasks.wasMadeWith(running, task))) {
       return false;
     }
-    return (isSeenMade && !isMadeIn(frame, task) && !isGivenByOwnCode())
-        || (running != null && isAllUnknownCode());
+    boolean isAnothers = isSeenMade && !isMadeIn(frame, task);
+    return (isAnothers || running != null)
+        && LibraryTasks.servesSomebody(task)
+        && ((isAnothers && !isGivenByOwnCode()) || (running != null && isAllUnknownCode()));
   }
 
   /** The unknown library's task that the frame runs, unless that may be a root's loop. */
