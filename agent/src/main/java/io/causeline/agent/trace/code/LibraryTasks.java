@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.code;
 
-import java.util.concurrent.CompletableFuture;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.fields.StoredField;
@@ -9,6 +8,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RunnableScheduledFuture;
 import java.util.stream.Stream;
@@ -92,7 +92,9 @@ public final class LibraryTasks {
   private static boolean servesSomebody(Object held, int depthLeft) {
     Class<?> type = held.getClass();
     Whose whose = Whose.of(type);
-    if (whose == Whose.OWN || held instanceof CompletableFuture || type.getName().startsWith("scala.concurrent.impl.Promise")) {
+    if (whose == Whose.OWN
+        || held instanceof CompletableFuture
+        || type.getName().startsWith("scala.concurrent.impl.Promise")) {
       return true;
     } else if (whose == Whose.LISTED || depthLeft == 0) {
       return false;

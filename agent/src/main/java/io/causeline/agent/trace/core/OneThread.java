@@ -1,10 +1,10 @@
 package io.causeline.agent.trace.core;
 
-import io.causeline.agent.trace.code.Whose;
-import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.code.PoolMaker;
+import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.code.Workers;
 import io.causeline.recorder.BuiltIn;
 import java.util.concurrent.BlockingQueue;
