@@ -391,7 +391,7 @@ public final class ChainBuilder {
 
   private void lackBefore(long time, @Nullable Event effect, long cause) {
     lacksEvents = true;
-    cutBefore(time, effect, Cuts.lostOn(graph.roster.nameOf(Stamp.node(cause))));
+    cutBefore(time, effect, Cuts.lostOn(graph.nameOfNode(Stamp.node(cause))));
   }
 
   /** Links an event to the receive that began its step or strand, if it has one. */

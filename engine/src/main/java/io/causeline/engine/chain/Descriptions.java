@@ -88,7 +88,7 @@ final class Descriptions {
         new Event(
             id,
             kind,
-            graph.roster.nameOf(record.node()),
+            graph.nameOfNode(record.node()),
             thread
                 ? null
                 : role.kind()
@@ -103,7 +103,7 @@ final class Descriptions {
             name,
             fields,
             Times.instant(record.clock));
-    NodeState node = graph.roster.get(record.node());
+    NodeState node = graph.node(record.node());
     event = node == null ? event : event.deployedAs(node.service(), node.version());
     String path = record.type.role.hasAncestry() ? record.path() : null;
     event = path == null ? event : event.at(path);

@@ -205,7 +205,7 @@ public final class Furthest {
           "%s %s after %s, before the window closed."
               .formatted(Summary.sentence(shown), since(stop.clock), Summary.name(trigger)));
     }
-    NodeState node = graph.roster.get(record.node());
+    NodeState node = graph.node(record.node());
     if (node != null
         && node.hasEnded()
         && node.since() <= until

@@ -115,7 +115,7 @@ final class ShownWaits {
       before = at.type.readsResult() ? at.previous : at.cause;
       boolean mayStop = ofThread || latestRoot != 0 || at.type.role.mayActForAnother();
       boolean isAmongLatest = RECORDS_MAX - left < READ_THOUGH_OLD;
-      long from = isAmongLatest ? Math.min(recent, graph.moment.horizon() + 1) : recent;
+      long from = isAmongLatest ? Math.min(recent, graph.horizon() + 1) : recent;
       Vertex next =
           mayStop ? graph.find(before, Walk.OWN, from) : graph.findForChain(before, clock);
       boolean isOld =
