@@ -22,4 +22,4 @@ They come newest first and without their suspects' chains. Gaps that list keys o
 ## What it costs
 
 A program that refuses a position which does not rise must allow that for any gap, and not only for the overdue one. The audit's `one-feed` and the harness's `feed` were changed so.
-A gap still waits for the page that is being sent, and for the socket's buffers.
+A gap still waits for the page that is being sent, and for the socket's buffers. On `changes`, large gaps [can still come late](../bugs/overload/gaps-wait-behind-reports.md).

@@ -8,4 +8,7 @@
 
 **The fix,** and what it costs, is in [Fresh gaps pass the queue](../../decisions/gaps-pass-the-queue.md).
 
-**Tests.** Two cases of `FeedTest`, and `lab/finds/run gaps-wait-behind-reports`.
+**What is left.** In one run on four cores, the slow `stream` had every gap within 9.1 s. The slow `changes` had the overdue gap after 4.3 s and the frozen node's after 3.9 s, but gaps with keys or suspects after 23.9 s.
+By reading, the newest of those fill the 512 kB of each page again, and the older ones wait for their turn. A cursor that also says which gaps its reader has had would mend that. It was not tried.
+
+**Tests.** Two cases of `FeedTest`. `lab/finds/run gaps-wait-behind-reports` is still expected to fail.
