@@ -42,3 +42,21 @@ Verdicts that depend on the earlier tasks of an unknown library's one thread, su
 **Not seen still.** A library that calls the application from its own queue with no pool between, or from a future's callback. That is among [the assumptions](../../docs/promises.md#assumptions).
 
 **Tests.** `LibrariesIT.strangersStayStrangers` sends six flows, in turn and at once, over each of its hops and over routes that it draws from them. No flow may come after another, and each must keep its own past.
+
+## What the fixes for threads and libraries cost
+
+`bench/run agent-cost --runs 3 --warm-up 4 --width 2 --arms NO_AGENT,CAUSELINE`, with 0.8.0's agent and with that of a0d2fc5dd, which also has the fixes for Pekko.
+The two ran at the same time on four cores each, on a machine with a load of 90, so only a large change would show. The figures are the nanoseconds that the agent adds, by the medians.
+
+| Each | 0.8.0 | Now |
+|---|---|---|
+| Message | 216 | 231 |
+| Queued task | 1,351 | 1,430 |
+| Ask | 1,451 | 2,361 |
+| Ask, again with the cores swapped | 1,671 | 1,761 |
+
+The ranges of the first two rows overlap. In the first, one run of 0.8.0 and two of today's shed records. An ask costs more in both pairs, by 5% in the steadier one. Allocation is within 2%.
+Fibers, looks, the pools' loops and the application's start were not timed.
+
+Eclipse Ditto passed `lab/ditto/run` on e7e308557: no report and no gap under its ten healthy rules, and complete reports under the three broken ones.
+The doubts have since been [narrowed to tasks that serve somebody](../bugs/order/housekeeping-made-suspects.md).
