@@ -33,6 +33,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Batches as packed columns](decisions/batches-as-columns.md)
 - [Agents send two slices at a time](decisions/batches-in-rounds.md)
 - [Blaming a clause in a surge](decisions/blame-in-a-surge.md)
+- [One list of the reasons for which an event can go unseen](decisions/blindspots.md)
+- [The books of unchecked triggers](decisions/books-of-unchecked-triggers.md)
 - [A walk follows both causes of a read](decisions/both-causes-of-a-read.md)
 - [Bounded work between two looks at a budget](decisions/bounded-work.md)
 - [Linking by slice or by node](decisions/by-slice-or-by-node.md)
@@ -41,6 +43,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Longer rounds while the cluster is calm](decisions/calm-rounds.md)
 - [Catching up after a failure](decisions/catching-up.md)
 - [Deciding happened-before exactly](decisions/causality.md)
+- [Tests that changed after 0.8.0, and whether they are as strict](decisions/changed-tests-after-0.8.0.md)
 - [The Helm chart and the Grafana dashboard](decisions/chart-and-dashboard.md)
 - [Which classes the agent's caches may keep loaded](decisions/classes-that-come-and-go.md)
 - [How clients read the cluster](decisions/clients-and-the-page.md)
@@ -56,6 +59,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What judging and checkpoints cost](decisions/cost-of-judging.md)
 - [What a sweep of random cases costs](decisions/cost-of-sweeps.md)
 - [What the fixes cost](decisions/cost-of-the-fixes.md)
+- [What the fixes to supervision, delivery and streams cost a message](decisions/cost-of-the-frameworks-fixes.md)
 - [Coverage is stored, and "checked late" follows from it](decisions/coverage-is-the-fact.md)
 - [Hooks for journals' queries and Kafka](decisions/crossings-by-position.md)
 - [Crossings in the engine](decisions/crossings-in-the-engine.md)
@@ -63,6 +67,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What a partition owes is a list of debts, all in its checkpoint](decisions/debts-in-the-checkpoint.md)
 - [Link by time slice, judge by key](decisions/divided-design.md)
 - [Dividing the monitor](decisions/dividing-the-monitor.md)
+- [The elements that a stream has dropped before it ends early](decisions/dropped-elements.md)
 - [Earlier measurements](decisions/earlier-measurements.md)
 - [A clause, and not a rule, is what keeps its state](decisions/editing-rules.md)
 - [An element's causes in a stream](decisions/elements-in-streams.md)
@@ -81,8 +86,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Correct flows need no search](decisions/flows-with-no-search.md)
 - [What the framework sends in answer](decisions/framework-answers.md)
 - [Free names: wildcards, and ends that the agent has forgotten](decisions/free-names.md)
+- [The overdue gap opens at once after an outage, and starved monitors show it](decisions/gaps-after-an-outage.md)
+- [Fresh gaps pass the queue](decisions/gaps-pass-the-queue.md)
 - [The last cuts to the agent's latency, and what is left](decisions/giving-way.md)
 - [Half an hour at the reference load](decisions/half-an-hour.md)
+- [Hashing follows the stored field](decisions/hashing-follows-the-stored-field.md)
 - [Hints in the stamp, or footholds alone](decisions/hints-or-footholds.md)
 - [A hot key is judged by walking from the trigger](decisions/hot-keys.md)
 - [Checking the monitors from outside](decisions/independent-verifier.md)
@@ -133,9 +141,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Which outages are gaps, and for whom](decisions/outage-gaps.md)
 - [Naming `no outside order` without ending the pages](decisions/outside-order-and-paging.md)
 - [What to give up under overload](decisions/overload.md)
+- [A monitor's own lateness is nobody else's fault](decisions/own-lateness.md)
 - [The pace of cluster time](decisions/pace-of-cluster-time.md)
 - [Packed checkpoints](decisions/packed-checkpoints.md)
 - [Where the manual disagreed with itself](decisions/pages-that-disagreed.md)
+- [Taking another's database without a second copy](decisions/patching-a-database.md)
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
 - [The ledger keeps the peers with no agent](decisions/peers-in-the-ledger.md)
 - [Pekko 2](decisions/pekko-2.md)
@@ -166,6 +176,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A restart of all five](decisions/restart-of-all.md)
 - [The roll call: nothing goes unrecorded in silence](decisions/roll-call.md)
 - [The hardware's limit for one message](decisions/roofline.md)
+- [A backlog takes all the room that there is before it is dropped](decisions/room-for-a-backlog.md)
 - [Room for a burst's indexes and cells](decisions/room-for-a-burst.md)
 - [Packages by process and by job, and finds by subject](decisions/rooms-for-the-code.md)
 - [The rule language and its plan](decisions/rule-language.md)
@@ -179,6 +190,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The agent has a short path](decisions/short-path-in-the-agent.md)
 - [A slice names its silent nodes as one set](decisions/silences-as-a-set.md)
 - [Forecasting disks and cores](decisions/size.md)
+- [A trigger in a long mailbox sleeps](decisions/sleeping-triggers.md)
 - [One owner for several slices in a row](decisions/slices-in-a-row.md)
 - [Slices that come together are taken together](decisions/slices-together.md)
 - [Slow hops and step windows](decisions/slow-hops.md)
@@ -218,18 +230,23 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Trying a rule on recorded traffic](decisions/trying-a-rule.md)
 - [Checking a team's commands while things fail](decisions/two-days-of-faults.md)
 - [Typed losses](decisions/typed-losses.md)
+- [Unknown causes with a known past](decisions/unknown-causes.md)
 - [Actors whose id is unknown](decisions/unknown-ids.md)
 - [Verifying a large run in five minutes](decisions/verifying-in-five-minutes.md)
+- [The wait for a dead JVM that had no ties ends at 5 s](decisions/waiting-for-an-unrelated-jvm.md)
 - [Checking waits 8.4 s for a late node](decisions/waiting-for-late-nodes.md)
 - [Order without a message](decisions/waits-and-streams.md)
 - [A chain leaves out a thread's waits for other work (K24)](decisions/waits-in-chains.md)
 - [Warm starts](decisions/warm-starts.md)
 - [Weaving breaks nothing: a library is woven whole or not at all](decisions/weaving-breaks-nothing.md)
 - [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
+- [What a merge brings back](decisions/what-a-merge-brings-back.md)
+- [What a trial must know besides the records](decisions/what-a-trial-must-know.md)
 - [What cannot be known](decisions/what-cannot-be-known.md)
 - [What "checked late" rests on](decisions/what-checked-late-rests-on.md)
 - [What the clocks cannot tell](decisions/what-clocks-cannot-tell.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
+- [Listing what can be lost or wrong](decisions/what-is-lost.md)
 - [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
 - [What the surges measured](decisions/what-the-surges-measured.md)
 - [What users could not write](decisions/what-users-could-not-write.md)
@@ -237,6 +254,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A group says which deploy brought it (page-50)](decisions/which-deploy-brought-it.md)
 - [Who goes first after a takeover](decisions/who-goes-first.md)
 - [Whole paths: ends below a wildcard, and in an earlier JVM](decisions/whole-paths.md)
+- [Code that is on no list is unknown, and not the application's](decisions/whose-code-it-is.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
 - [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
 - [Witnesses on demand](decisions/witnesses-on-demand.md)
@@ -252,6 +270,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [accent-4: a singleton's start did not come after its manager's spawn](bugs/actors/accent-4-a-singleton-started-from-nothing.md)
 - [accent-5: an entity's start did not come after the message that started it](bugs/actors/accent-5-an-entity-started-from-nothing.md)
 - [accent-6: a top-level pool's routees did not start after the pool's spawn](bugs/actors/accent-6-a-routee-started-from-nothing.md)
+- [ack-sink: causes ended at `Sink.actorRefWithBackpressure`](bugs/actors/ack-sink.md)
 - [The message inside one's own sharding envelope has no send (admitted-4)](bugs/actors/admitted-4-own-envelope.md)
 - [`dead letter` misses what is published as `Dropped` (admitted-5)](bugs/actors/admitted-5-dropped.md)
 - [`leaves ... unhandled` misses an FSM, and an overridden `unhandled` (admitted-6)](bugs/actors/admitted-6-unhandled.md)
@@ -266,6 +285,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [apps-5: under `transformMessages`, a message was received when it was stashed](bugs/actors/apps-5-interceptor-around-a-stash.md)
 - [apps-6: the routees of a pool that is an entity had the shard's id as their kind](bugs/actors/apps-6-routees-of-an-entity.md)
 - [apps-9 and apps-10: throws that were no `fails`](bugs/actors/apps-9-failures-in-one-step.md)
+- [atomic-write-is-stored-in-parts: a handler of `persistAll` did not follow the later events of its write](bugs/actors/atomic-write-is-stored-in-parts.md)
 - [attic-2: an end with no record passes for no end](bugs/actors/attic-2-end-while-switched-off.md)
 - [attic-3: a router's answer does not follow the end of a routee that was added](bugs/actors/attic-3-added-routee-found-gone.md)
 - [attic-4: a wildcard does not find actors gone whose parent has ended](bugs/actors/attic-4-wildcard-and-gone-parent.md)
@@ -278,12 +298,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A write that was confirmed after its actor's end was no `persists` (connectors-2)](bugs/actors/connectors-2-late-writes.md)
 - [More wrong kinds, names and ids (connectors-3, -4, -5, -7 and -8)](bugs/actors/connectors-3-kinds-and-ids.md)
 - [A step that blocked was timed at its end (connectors-6, core-2, rules-4, hooks-6, agent-15b)](bugs/actors/connectors-6-records-that-were-owed.md)
+- [controller-in-a-set-up: a controller that the application's set-up returned was an ordinary actor](bugs/actors/controller-in-a-set-up.md)
 - [dialect-1: a typed restart counts a step for each child that it stops](bugs/actors/dialect-1-restart-with-children.md)
 - [dialect-2c: a behavior in a `@specialized` class missed its kind](bugs/actors/dialect-2c-specialized-kind.md)
+- [direct-replication-counts-steps: a replica took a step for each published event](bugs/actors/direct-replication-counts-steps.md)
 - [edge-1: a child that was stopped for a throw died of its parent's latest message](bugs/actors/edge-1-supervisors-decision.md)
 - [edge-4: a pool's end came after none of its routees](bugs/actors/edge-4-ends-of-relays.md)
 - [envelope-made: a buffered envelope hid a send, unless its class had been unwrapped before](bugs/actors/envelope-made.md)
 - [envelope-opaque, envelope-proxy: what a buffered envelope holds cannot always be known](bugs/actors/envelope-opaque.md)
+- [first-match-forgets-the-dropped: a stream that ended early was not caused by the elements that it had dropped](bugs/actors/first-match-forgets-the-dropped.md)
 - [guest-10: if another thread changes a message's concurrent map, a key is paired with another entry's value](bugs/actors/guest-10-entries-that-never-existed.md)
 - [guest-2: a typed router that a `Behaviors.setup` returns counts as an actor, so it hides races and its messages are received twice](bugs/actors/guest-2-router-in-a-set-up.md)
 - [guest-3: if an unstashed message stops a typed actor, what `PostStop` sends is caused by the message that unstashed it](bugs/actors/guest-3-stop-for-a-stashed-message.md)
@@ -300,10 +323,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kin-1: a group router's dead letter does not follow its last routee's end](bugs/actors/kin-1-last-routee-gone.md)
 - [A set-up that threw was blamed on another kind (the rest of last-1)](bugs/actors/last-1-another-objects-factory.md)
 - [last-1, last-2 and the rest of connectors-3: a set-up's kind was guessed](bugs/actors/last-1-forecast-kinds.md)
+- [late-receipt-loses-its-confirmation: a receipt was caused by whatever released it, and not by its confirmation](bugs/actors/late-receipt-loses-its-confirmation.md)
 - [mix-1 and mix-2: finding an actor gone was not after its end](bugs/actors/mix-1-actor-found-gone.md)
+- [overflow-is-no-cause-of-the-end: what a full buffer dropped was no cause of the stream's end](bugs/actors/overflow-is-no-cause-of-the-end.md)
+- [passivation-receives-a-stashed-command: a handler that stashed and stopped was taken to have handled its message](bugs/actors/passivation-receives-a-stashed-command.md)
 - [public-1: a fatal error was no `fails`](bugs/actors/public-1-fatal-errors.md)
 - [public-2: rules on events that are never recorded were judged](bugs/actors/public-2-unrecorded-events.md)
 - [public-6: a throw before a write was taken for a write that was left](bugs/actors/public-6-throw-before-a-write.md)
+- [recovered-delivery-loses-its-cause: a delivery that was repeated after a recovery had the replay as its only cause](bugs/actors/recovered-delivery-loses-its-cause.md)
 - [relay-1: a message that passed `transformMessages` and was unstashed into a router had no receive](bugs/actors/relay-1-stash-behind-an-interceptor.md)
 - [relay-2: a router inside `withMdc` received each job itself](bugs/actors/relay-2-router-with-an-mdc.md)
 - [relay-4: a buffered command that was no envelope turned reports into suspects](bugs/actors/relay-4-buffered-command.md)
@@ -311,9 +338,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [relay-6: a future that a handler makes and completes before `stash` loses its past for other readers](bugs/actors/relay-6-promise-before-a-stash.md)
 - [relay-7: a future that a handler makes and completes has an unknown past while that handler runs on](bugs/actors/relay-7-promise-of-a-busy-handler.md)
 - [replicated-event-loses-its-past, replicated-event-loses-its-cause: two faults of replicated event sourcing](bugs/actors/replicated-event-loses-its-past.md)
+- [restart-backoff: a typed restart forgot the children that it had waited for](bugs/actors/restart-backoff.md)
 - [`sends Object` matched an actor's traffic with its journal (rules-12)](bugs/actors/rules-12-framework-traffic.md)
 - [Actors got the wrong kind (rules-8, rules-9)](bugs/actors/rules-8-wrong-kinds.md)
 - [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
+- [sibling-restart-is-not-caused: a failure did not cause the restart of a sibling](bugs/actors/sibling-restart-is-not-caused.md)
 - [What an actor did under `TestActorRef.receive` was missed](bugs/actors/test-actor-ref-receive.md)
 - [A dead letter of the framework's message did not put its listener after the recipient's end (admitted-17)](bugs/actors/the-frameworks-dead-letters.md)
 - [tide-3: a restarted JVM's answer does not follow the ends in its predecessor](bugs/actors/tide-3-gone-after-a-restart.md)
@@ -328,6 +357,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A rule with `[]` used up a collection (admitted-2)](bugs/agent/a-collection-used-up.md)
 - [One failure under `thenCombine` filled the heap (jvm-1)](bugs/agent/a-failure-under-then-combine.md)
 - [A hook counted as placed once one of its methods matched](bugs/agent/a-hook-with-one-of-its-methods.md)
+- [All threads shared one lock for an operator's first write (a-lock-for-first-writes)](bugs/agent/a-lock-for-first-writes.md)
 - [Draining a pool's queue in batches took thousands of times as long (jvm-12)](bugs/agent/a-queue-copied-at-each-drain.md)
 - [A message that was about to be stashed at the exit was reported as handled (admitted-19)](bugs/agent/a-stash-cut-off-by-the-exit.md)
 - [On JDK 21, one `submit` to a virtual-thread executor made the node a gap (jvm-7)](bugs/agent/a-virtual-submit-on-jdk-21.md)
@@ -344,9 +374,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A clean exit left events unrecorded (agent-3, verdicts-3, leads-6)](bugs/agent/agent-3-clean-exit.md)
 - [A hole lay between a dead process's node and the next](bugs/agent/chaos-2-hole-between-two-nodes.md)
 - [The agent kept every class that it had met (jvm-2)](bugs/agent/classes-never-unloaded.md)
+- [A plugin's `tell` threw, where its loader hid the agent (closed-loader-cannot-send)](bugs/agent/closed-loader-cannot-send.md)
+- [entity-class-matches-nothing: a rule that names an entity by its class matches nothing, with no gap](bugs/agent/entity-class-matches-nothing.md)
 - [The chart's patch could keep a pod that runs as root from starting](bugs/agent/init-container-in-a-root-pod.md)
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
+- [Agents offered leftover rings every two seconds, for ever (leftover-rings-offered-for-ever)](bugs/agent/leftover-rings-offered-for-ever.md)
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
+- [method-reference-gives-the-callers-kind: a set-up that was a method reference gave the kind of the class that named it](bugs/agent/method-reference-gives-the-callers-kind.md)
+- [named-reply-has-no-line: a named send had no line if its message's function sent something](bugs/agent/named-reply-has-no-line.md)
 - [noted-33: `agent-check` passed a node whose settings it had not read](bugs/agent/noted-33-agent-check-and-settings.md)
 - [noted-36: an exit waits for up to 4 s while no monitor answers](bugs/agent/noted-36-the-exit-waits.md)
 - [A stack overflow in the middle of a record stops the ring for good (noted-47)](bugs/agent/noted-47-stack-overflow-stops-the-ring.md)
@@ -354,13 +389,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [outside-8: an application in a loader that shares only the JDK's packages was a gap](bugs/agent/outside-8-closed-loader.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
 - [retry-3: each run of a `CountedCompleter` that is reused with `reinitialize` takes longer than the last](bugs/agent/retry-3-reused-completer.md)
+- [A hook that was optional missed in silence on Scala 3 (scala-3-queue-loses-its-past)](bugs/agent/scala-3-queue-loses-its-past.md)
 - [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
 - [An application read the agent's manifest for its own (jvm-6)](bugs/agent/the-manifest-was-shadowed.md)
+- [A trial missed a receive whose handler hangs](bugs/agent/trial-misses-a-handler-that-hangs.md)
 - [turns-1: the agent changed a checked exception](bugs/agent/turns-1-checked-exceptions.md)
 - [turns-5b: an actor's thread read up to 1,000 class files](bugs/agent/turns-5b-an-actor-read-class-files.md)
 - [An agent that stayed connected never heard of new monitors](bugs/agent/upkeep-6-agents-miss-new-members.md)
 - [war-namesake: in a WAR, the application's `Done` also matched the framework's](bugs/agent/war-namesake.md)
 - [wary-7: a long queue of tasks ran the application out of memory](bugs/agent/wary-7-long-queue.md)
+- [`why` named a line of cats-effect's run loop (why-names-the-librarys-line)](bugs/agent/why-names-the-librarys-line.md)
 - [In a journal's outage, each actor that stopped cost more than the last (jvm-13)](bugs/agent/writes-left-in-a-journals-outage.md)
 
 ### Alerts
@@ -388,6 +426,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Renaming a set ends its mutes (hush-5)](bugs/alerts/hush-5-renamed-set.md)
 - [noted-2: a report that a receiver kept refusing was given up](bugs/alerts/noted-2-refused-reports-were-given-up.md)
 - [noted-29: gaps and suspects of a shadow rule were posted](bugs/alerts/noted-29-second-time-as-a-shadow.md)
+- [old-webhook-keeps-needless-gaps: a webhook of long ago kept needless gaps from being withdrawn](bugs/alerts/old-webhook-keeps-needless-gaps.md)
 - [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
 - [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
 - [post-2: two webhooks shared one cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md)
@@ -402,6 +441,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [tell-3 (rest): renaming a pattern's variables hid its error](bugs/alerts/tell-3-renamed-variables.md)
 - [tell-6: a webhook gave up a report at its first 403](bugs/alerts/tell-6-one-refusal-gives-up.md)
 - [A webhook's last word of a gap was an older version (tide-5)](bugs/alerts/tide-5-older-version-of-a-gap.md)
+- [webhook-drops-a-failed-open-gap: a webhook never got an open gap that it had failed on](bugs/alerts/webhook-drops-a-failed-open-gap.md)
 - [A webhook's host with an underscore was refused for a false reason](bugs/alerts/webhook-host-with-an-underscore.md)
 
 ### Clients
@@ -418,9 +458,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [connectors-12 and connectors-15: a search missed its value, and `reports` was out of order](bugs/clients/connectors-12-searches.md)
 - [connectors-13: a malformed change switched checking off](bugs/clients/connectors-13-coerced-changes.md)
 - [Under a retention, the open page missed new reports (edge-5)](bugs/clients/edge-5-page-under-a-retention.md)
+- [feed-never-ends-a-withdrawn-gap: a reader of the feed held a withdrawn gap as open for good](bugs/clients/feed-never-ends-a-withdrawn-gap.md)
 - [A reader of the feed is sent back to its start (feed-restarts)](bugs/clients/feed-restarts.md)
 - [A search for a key's gaps missed other spellings of it](bugs/clients/gaps-by-key-as-typed.md)
 - [An empty filter was dropped (late-3)](bugs/clients/late-3-empty-filter.md)
+- [link-with-a-token-logs-out: a link with a wrong token locked a browser out of the page](bugs/clients/link-with-a-token-logs-out.md)
 - [Deleted reports came back](bugs/clients/operator-10-deleted-reports-return.md)
 - [page-1 to page-11: what the page got wrong](bugs/clients/page-1-what-the-page-got-wrong.md)
 - [page-12 to page-19: green that was not earned, and explanations that misled](bugs/clients/page-12-coverage-and-explanations.md)
@@ -449,12 +491,32 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [page-45: a cleared set's history could not be reached](bugs/clients/page-45-cleared-set.md)
 - [page-46: screens were blank while they loaded, and a move lost the reader's place](bugs/clients/page-46-blank-screens-and-lost-place.md)
 - [page-47: `demo` ignored `TMPDIR`](bugs/clients/page-47-demo-ignores-tmpdir.md)
+- [page-51: the page said that a missing message came late](bugs/clients/page-51.md)
+- [page-52: a search after Back missed a new report](bugs/clients/page-52.md)
+- [page-54: a trial on the page did not name a misspelling](bugs/clients/page-54.md)
+- [page-55: Cluster looked healthy when it was not](bugs/clients/page-55.md)
+- [page-56: a story in flight never went on](bugs/clients/page-56.md)
+- [page-57: a killed node's count came and went](bugs/clients/page-57.md)
+- [page-58: figures that were not of what was shown](bugs/clients/page-58.md)
+- [page-59: the catalog's rows were no valid patterns](bugs/clients/page-59.md)
+- [page-60: the page lost a reader's work](bugs/clients/page-60.md)
+- [page-61: the list form of a chain showed no nodes](bugs/clients/page-61.md)
+- [page-62: a copied link did not keep what was shown](bugs/clients/page-62.md)
+- [page-63: Coverage's order, a revert's entry, and a set with no history](bugs/clients/page-63.md)
+- [page-64: dates, long ids and backticks](bugs/clients/page-64.md)
+- [page-and-command-name-other-parts: the page and the command gave one incident two ids](bugs/clients/page-and-command-name-other-parts.md)
 - [The page contradicted its chains (page-45, -46, -48, -51 to -53, user-7)](bugs/clients/page-contradicts-its-chains.md)
+- [repeated-add-brings-back-a-webhook: a command's own repeat brought back a removed webhook](bugs/clients/repeated-add-brings-back-a-webhook.md)
+- [retention-undoes-a-later-limit: a slow `retention` put back a limit that deletes reports](bugs/clients/retention-undoes-a-later-limit.md)
 - [tell-7b, history-1d and connectors-17b: what three fixes left, and two doubts that were none](bugs/clients/rows-that-stay-open.md)
+- [rules-test-skips-capitals: `rules test FOLDER` skipped `b.TESTS` in silence](bugs/clients/rules-test-skips-capitals.md)
 - [seed-160400000203: a takeover with no checkpoint counts a moment twice](bugs/clients/seed-160400000203-counted-twice.md)
+- [`size` left the reserve out of its total](bugs/clients/size-leaves-out-the-reserve.md)
 - [Four faults of `web`, `monitors init` and `size`](bugs/clients/small-faults-of-web-init-and-size.md)
 - [tell-2: the page behind `causeline web` stayed with a removed monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md)
 - [tell-8: followers of a monitor that was given a vote skipped reports](bugs/clients/tell-8-feed-skips-at-a-new-vote.md)
+- [web-ignores-the-basis: `web --oidc` dropped its caller's basis](bugs/clients/web-ignores-the-basis.md)
+- [web-is-ready-with-no-monitor: `web` answered `HEAD ready` with 200 while every monitor was down](bugs/clients/web-is-ready-with-no-monitor.md)
 
 ### Clocks
 
@@ -501,15 +563,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [apps-12, apps-13 and foldAsync: three more ways of futures](bugs/futures/apps-12-futures-of-converters.md)
 - [apps-2: on virtual threads, the framework's own tasks counted as the application's](bugs/futures/apps-2-virtual-thread-executor.md)
 - [apps-4: a `fallbackTo` that never fell back doubled the reply](bugs/futures/apps-4-fallback-doubles-a-reply.md)
+- [Finding a task cancelled ordered nothing (cancelled-task-is-no-wait)](bugs/futures/cancelled-task-is-no-wait.md)
 - [close-1: a task that was put in a pool's queue passed for a root](bugs/futures/close-1-a-task-passed-for-a-root.md)
 - [close-1b: a task that was taken out of a pool's queue kept its giver](bugs/futures/close-1b-discarded-tasks.md)
 - [close-1c: a task with the identity hash of a root's task passed for a root](bugs/futures/close-1c-a-task-with-a-roots-hash.md)
+- [What a `CompletionHandler` sent was a root (completion-handler-is-a-root)](bugs/futures/completion-handler-is-a-root.md)
 - [With two cores, a task of the default executor was a root](bugs/futures/default-executor-on-two-cores.md)
 - [Edges of pools, publishers, timers and task scopes](bugs/futures/edges-of-pools-and-scopes.md)
 - [`applyToEither` could follow the future that lost](bugs/futures/either-passed-over.md)
 - [Reading a fork-join task's failure with `getException` was no wait](bugs/futures/get-exception.md)
 - [gone-4: another future's result was taken for the piped one](bugs/futures/gone-4-the-wrong-future-was-piped.md)
 - [gone-6: two runs of one task swapped their givers](bugs/futures/gone-6-one-task-two-givers.md)
+- [idle-dispatcher-forgets-its-order: a dispatcher with one thread forgot its earlier tasks when it was idle](bugs/futures/idle-dispatcher-forgets-its-order.md)
 - [`invokeAll` on virtual threads did not come after its tasks (jvm-8)](bugs/futures/invoke-all-on-virtual-threads.md)
 - [On JDK 21.0.2, joining a virtual thread ordered nothing (jvm-11)](bugs/futures/joining-a-virtual-thread-on-early-jdk-21.md)
 - [loop-completes: what a library's loop handed on was caused by the loop's giver](bugs/futures/loop-completes.md)
@@ -517,13 +582,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [noted-39: an `allOf` that nobody read kept its asks' replies alive](bugs/futures/noted-39-replies-kept-alive.md)
 - [The order among a parallel stream's parts was lost (jvm-3)](bugs/futures/parts-of-a-parallel-stream.md)
 - [Under `through`, a periodic run did not follow the run before the last (admitted-9)](bugs/futures/periodic-runs-under-through.md)
+- [A future that was polled until it was done ordered nothing (polled-future)](bugs/futures/polled-future.md)
 - [public-3: the runs of one periodic task counted as concurrent](bugs/futures/public-3-periodic-runs.md)
+- [A reply that came early did not cause a route's body (quick-reply-is-no-cause-in-a-route)](bugs/futures/quick-reply-is-no-cause-in-a-route.md)
 - [retry-2: a message is received twice if its handler misses in a Guava cache and then stashes it](bugs/futures/retry-2-cache-miss-before-a-stash.md)
 - [retry-4: the combiner of Guava's `whenAllComplete` does not follow a future that was complete already](bugs/futures/retry-4-when-all-complete.md)
 - [retry-5: a callback on Guava's `ListenableFutureTask` follows its set-up or the task, but not both](bugs/futures/retry-5-listenable-future-task.md)
 - [retry-6: a callback on Guava's sequential executor loses its past if that executor is busy](bugs/futures/retry-6-sequential-executor.md)
 - [seen-1: `through` did not pass a wait for more than 32 tasks](bugs/futures/seen-1-folds-under-through.md)
 - [A task that a rejection handler queued was a root](bugs/futures/tasks-that-reach-a-pool-unseen.md)
+- [A response that nobody read ordered its caller (unread-response-orders-the-caller)](bugs/futures/unread-response-orders-the-caller.md)
 - [A renamed thread kept its name (user-3)](bugs/futures/user-3-renamed-thread.md)
 
 ### Gaps
@@ -558,6 +626,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A peer that was met and left in unread time ran on under no gap (core-4d-unread)](bugs/gaps/core-4d-unread-peer.md)
 - [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
+- [Counts were short after an edit, and did not say so](bugs/gaps/counts-short-after-edit-behind.md)
+- [Coverage said that no trigger was left after a skip](bugs/gaps/coverage-says-none-left-after-skip.md)
 - [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
 - [fleet-reopened: a match that a late pass had opened could lose its only gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md)
 - [Correct flows through a JVM that was wrongly declared gone were reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
@@ -572,7 +642,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-3: a race with a JVM that ran only in an outage was missed](bugs/gaps/kept-3-race-beside-an-outage.md)
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
 - [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
-- [left-too-high: an incident's count exceeds the rules' own (open)](bugs/gaps/left-too-high.md)
+- [left-too-high: an incident's count exceeded the rules' own](bugs/gaps/left-too-high.md)
 - [The witness ended a node before its successor could ship the records](bugs/gaps/libs-1-witness-ends-too-early.md)
 - [libs-11: a new witness does not know the end of a pod that is deleted](bugs/gaps/libs-11-new-witness-forgets-an-end.md)
 - [The witness was blind on a dead connection (libs-9)](bugs/gaps/libs-9-witness-dead-watch.md)
@@ -580,6 +650,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [loft-1: an act from a time when nothing was recorded never aged](bugs/gaps/loft-1-act-while-off-never-ages.md)
 - [loft-2: remote miss with a hashed kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md)
 - [loft-3: deferred event is an open write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md)
+- [One lost machine became many gaps](bugs/gaps/lost-machine-becomes-many-gaps.md)
 - [Violations beside a lost node had a gap and no suspect](bugs/gaps/missing-suspects.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [A JVM that was wrongly declared gone, and then died, had no gap (noted-23)](bugs/gaps/noted-23-wrongly-gone.md)
@@ -591,8 +662,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A short silence was never checked, since its copy expired with a long one's (ordeal-3)](bugs/gaps/ordeal-3-copy-expires-with-another.md)
 - [A short silence expires with a long one, and is never checked late (ordeal-3)](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md)
 - [A suspect is cleared while its match is open (ordeal-4)](bugs/gaps/ordeal-4-open-match-is-cleared.md)
+- [Another set's edit keeps a silence unchecked (open)](bugs/gaps/other-sets-edit-keeps-time-unchecked.md)
 - [The overdue gap took in time that had read as healthy](bugs/gaps/overdue-gap-takes-in-healthy-time.md)
 - [page-38: a story from the archive had losses that were none](bugs/gaps/page-38-archived-silence.md)
+- [An incident counted the triggers that another had left](bugs/gaps/page-50.md)
+- [A suspect was listed twice](bugs/gaps/page-53.md)
 - [Triggers stayed unchecked after a paused node had returned](bugs/gaps/paused-node-stays-unchecked.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [For one entry of the ledger, a violation read as checked and held](bugs/gaps/reopened-match-for-one-entry.md)
@@ -615,6 +689,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A JVM that joins as a new node (verdicts-2, verdicts-10)](bugs/gaps/verdicts-2-restarted-agent-process.md)
 - [Records that did arrive were never checked (verdicts-8, verdicts-9)](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md)
 - [One node's taint made the witness end the JVMs of another with the same kernel](bugs/gaps/witness-and-a-shared-kernel.md)
+- [The witness missed containers whose agents had not joined](bugs/gaps/witness-misses-unjoined-containers.md)
 
 ### Gate
 
@@ -623,6 +698,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [clients-1: `gate` passed a run that broke a rule](bugs/gate/clients-1-gate-passes-a-violation.md)
 - [connectors-14: `gate` could not start if `JAVA_TOOL_OPTIONS` chose a collector](bugs/gate/connectors-14-inherited-jvm-options.md)
 - [connectors-17: a strict gate passed a misspelt declaration](bugs/gate/connectors-17-misspelt-declaration.md)
+- [gate-passes-a-test-that-waited: the gate passed a broken rule whose test had ended another actor system](bugs/gate/gate-passes-a-test-that-waited.md)
 - [`gate` passed before a background job had started its actor system (late-1)](bugs/gate/late-1-gate-ends-first.md)
 - [The gate missed a job that handed over to its child (seen-6)](bugs/gate/seen-6-gate-misses-a-hand-off.md)
 - [tell-5: `gate` took variables out of its command's environment](bugs/gate/tell-5-gate-drops-variables.md)
@@ -634,7 +710,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [With two monitors cut off, the other three were slow to elect](bugs/ledger/K15-slow-elections.md)
 - [K17: a hung disk held the other monitors up](bugs/ledger/K17-hung-disk.md)
 - [admin-7: one gap that ended in the future stopped the retention of all later gaps](bugs/ledger/admin-7-future-gap-stops-retention.md)
-- [audit-3: `checkedThrough` was 10.1 s old with two slow disks (open)](bugs/ledger/audit-3-two-slow-disks.md)
+- [audit-3: `checkedThrough` was 10.1 s old with two slow disks](bugs/ledger/audit-3-two-slow-disks.md)
+- [A leader with a bad block kept an empty monitor out](bugs/ledger/bad-block-in-a-running-monitor.md)
 - [A failed change came back, and undid later ones](bugs/ledger/history-1-late-changes.md)
 - [A delayed change with no basis undid a later one (history-1d)](bugs/ledger/history-1d-change-with-no-basis.md)
 - [A monitor that had left the ledger kept its agents](bugs/ledger/history-2-old-orders.md)
@@ -656,6 +733,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [quorum-4: a leader that only some followers could call kept the lead](bugs/ledger/quorum-4-one-follower-can-call.md)
 - [record-4: an acknowledged report changed though it gained no match](bugs/ledger/record-4-report-changes-with-no-match.md)
 - [A monitor that died while it rejoined kept all others out](bugs/ledger/review-1-rejoin-that-never-ends.md)
+- [The second of two monitors that died together never rejoined](bugs/ledger/second-of-two-never-rejoins.md)
 - [tell-9: two voters that could not write passed for up](bugs/ledger/tell-9-failed-disks-pass-for-up.md)
 - [A copy that ended late put the store back](bugs/ledger/upkeep-3-late-copy.md)
 
@@ -687,17 +765,33 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K6b: a report that assumes `history` or `no outside order` can be false](bugs/order/K6b-what-a-report-takes-on-trust.md)
 - [A report's chain spoiled another rule's walk of causes](bugs/order/a-chain-spoiled-a-walk-of-causes.md)
 - [A report names no assumption if unrecorded order enters in mid-flow (admitted-3)](bugs/order/admitted-3-order-in-mid-flow.md)
+- [`blockingSubscribe` forgot what it had waited for (blocking-subscribe-loses-its-wait)](bugs/order/blocking-subscribe-loses-its-wait.md)
+- [cats-effect's `cancel` of an ended fiber ordered whoever asked for it (cancel-ordered-too-early)](bugs/order/cancel-ordered-too-early.md)
+- [A delayed task of RxJava did not follow its worker's others (delayed-task-leaves-its-worker)](bugs/order/delayed-task-leaves-its-worker.md)
+- [The first fiber that yielded caused all later ones (first-fiber-causes-all)](bugs/order/first-fiber-causes-all.md)
+- [A fiber that nobody joined hid its race (forgotten-join-is-hidden)](bugs/order/forgotten-join-is-hidden.md)
+- [A pool of connections turned true races into suspects (housekeeping-made-suspects)](bugs/order/housekeeping-made-suspects.md)
 - [The property test's rarest faults](bugs/order/last-wrong-answers.md)
+- [What followed a latch was a race with all but its last release (latch-forgets-early-releases)](bugs/order/latch-forgets-early-releases.md)
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
 - [An incarnation that was lost whole changes no verdict (noted-21)](bugs/order/noted-21-incarnation-lost-whole.md)
+- [A call that OkHttp had queued got another call's past (okhttp-queue)](bugs/order/okhttp-queue.md)
+- [A plain `Runnable` on the pool of cats-effect or ZIO was a root (plain-task-on-a-fibers-pool)](bugs/order/plain-task-on-a-fibers-pool.md)
+- [A scoped fiber that ends before its fork has returned hides its race (quick-child-of-a-scope-is-joined)](bugs/order/quick-child-of-a-scope-is-joined.md)
 - [record-5: an event was reported as concurrent with itself](bugs/order/record-5-own-partner.md)
+- [Reactor's schedulers of one thread lost their order (scheduler-of-one-thread-loses-its-order)](bugs/order/scheduler-of-one-thread-loses-its-order.md)
+- [A thread of Tomcat or Jetty made each request the cause of its later ones (servlet-thread-orders-its-requests)](bugs/order/servlet-thread-orders-its-requests.md)
+- [A fiber of cats-effect that went to sleep woke a stranger (sleeper-fires-a-strangers-timer)](bugs/order/sleeper-fires-a-strangers-timer.md)
+- [A library's timer ordered flows that shared nothing (sleeping-fibers-hide-races)](bugs/order/sleeping-fibers-hide-races.md)
 - [soak-3: a report left out a matching event that came too late (fixed)](bugs/order/soak-3-late-stop-left-out.md)
+- [Causes end at a Spring `@Async` method (spring-async)](bugs/order/spring-async.md)
 - [A window charged an actor with the steps of an earlier one of its name (judge-2)](bugs/order/steps-of-a-namesake.md)
 - [`through` mistook which records are a persistent actor's own (strain-1, strain-1b)](bugs/order/strain-1-own-actors.md)
 - [untidy-3 and untidy-4: what 90,000 more untidy cases found](bugs/order/untidy-3-twin-under-a-new-hash.md)
 - [Untidy lives in the property test, and the two bugs that they showed (untidy-1, untidy-2)](bugs/order/untidy-lives.md)
 - [Incarnations are ordered by evidence](bugs/order/verdicts-1-order-needs-evidence.md)
 - [The leads about order and incarnations](bugs/order/verdicts-leads.md)
+- [A wait for many fibers forgot those that had ended (wait-for-children-forgets-the-ended)](bugs/order/wait-for-children-forgets-the-ended.md)
 - [Wrong answers in the divided engine](bugs/order/wrong-answers-in-the-divided-engine.md)
 
 ### Overload
@@ -712,18 +806,25 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [blame-1, blame-3: harmless work was given up after two kills](bugs/overload/blame-1-harmless-work-given-up.md)
 - [Two kills or pauses give up a harmless slice (blame-1)](bugs/overload/blame-1-two-kills-give-up-a-slice.md)
 - [Two restarts have a harmless story refused for an hour (blame-3)](bugs/overload/blame-3-two-restarts-refuse-a-story.md)
+- [After a large burst, checking all but stopped (burst-goodput)](bugs/overload/burst-goodput.md)
 - [press-2: the chains of three failed batches kept all rules under gaps](bugs/overload/chains-of-a-failed-batch.md)
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
+- [A full log dropped confirmed batches with room to spare (L6)](bugs/overload/full-log-drops-with-room-to-spare.md)
+- [In a flood, a reader heard of gaps after half a minute (gaps-wait-behind-reports, noted-52)](bugs/overload/gaps-wait-behind-reports.md)
+- [After an outage, and on starved monitors, the overdue gap came late or never (A2, A3, noted-49)](bugs/overload/gaps-wait-for-a-replay.md)
 - [Hangs, leaks and late answers that were on record](bugs/overload/hangs-and-late-answers.md)
 - [`checkedThrough` grows old while no node runs (idle-lag)](bugs/overload/idle-lag.md)
 - [A late pass that ran out of room cost the present its matches](bugs/overload/late-pass-out-of-room.md)
 - [press-3: beside rules with many literals, each edit stopped all checking](bugs/overload/lists-of-literals.md)
+- [One actor with a long mailbox made every rule late (long-mailbox-stalls-checking)](bugs/overload/long-mailbox-stalls-checking.md)
 - [guest-1: one actor's retry loop ran a monitor out of heap](bugs/overload/loop-on-one-key.md)
 - [Searches that each fitted the heap did not fit it together](bugs/overload/many-searches-at-once.md)
 - [noted-3: a restart in a burst left slices in no archive](bugs/overload/noted-3-burst-never-archived.md)
+- [One monitor's short log cost verdicts and chains (one-short-log-costs-verdicts)](bugs/overload/one-short-log-costs-verdicts.md)
 - [judge-4: three messages stalled four monitors](bugs/overload/one-trigger-stalls-a-monitor.md)
 - [rest-1: a monitor that was slow stayed out for two minutes](bugs/overload/rest-1-slow-monitor-stays-out.md)
+- [One restart of an actor with a long mailbox makes each of its triggers search (restart-in-a-long-mailbox)](bugs/overload/restart-in-a-long-mailbox.md)
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
 - [review-3: remembered events filled the heap](bugs/overload/review-3-state-fills-the-heap.md)
 - [Nodes that died long ago overloaded an idle monitor (review-4)](bugs/overload/review-4-many-silent-nodes.md)
@@ -742,6 +843,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The leads of the examination of overload](bugs/overload/stress-leads.md)
 - [turn-2: a monitor that restarts while starved stays at "catching up"](bugs/overload/turn-2-starved-restart.md)
 - [press-7: when two monitors died in a burst, the others ran out of heap](bugs/overload/two-deaths-in-a-burst.md)
+- [An unrelated JVM's death delayed every rule by 8 s (A8; partly open)](bugs/overload/unrelated-death-delays-all.md)
+- [A webhook's gaps waited behind its reports](bugs/overload/webhook-gaps-wait-behind-reports.md)
 - [The witness kept whole pods](bugs/overload/witness-keeps-whole-pods.md)
 
 ### Recovery
@@ -751,21 +854,28 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-21: after a restore, correct flows from a newer service were reported](bugs/recovery/admitted-21-restored-list-of-nodes.md)
 - [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
 - [admitted-33: an outage that was longer than the log was not checked at all](bugs/recovery/admitted-33-outage-over-the-log.md)
+- [`status` advised recovering without the one monitor that had the data](bugs/recovery/advice-to-recover-without-a-running-monitor.md)
 - [all-empty: monitors took a volume that was not mounted for an empty disk](bugs/recovery/all-empty-volume-not-mounted.md)
 - [A spool folder that takes no file hid a whole run (attic-1)](bugs/recovery/attic-1-no-inode-hides-a-run.md)
 - [A cluster whose archives stored nothing was steady (attic-6)](bugs/recovery/attic-6-steady-with-no-archive.md)
 - [A backup that is unpacked over a ledger leaves a hole in it (cellar-5)](bugs/recovery/cellar-5-backup-unpacked-over-a-ledger.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
+- [The chart could found an empty cluster again](bugs/recovery/chart-founds-an-empty-cluster.md)
 - [chore-1, chore-3: two more runs past a lost history left no gap](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
 - [chore-2: `causeline spool` removed a run past a restore, and told nobody](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md)
 - [An agent that learns of a restore at its exit leaves no gap (chore-3)](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [A neighbour's agent removes the spool of a run past a restore (encore-2)](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md)
+- [An edit that was never committed undid an acknowledged one](bugs/recovery/failed-edit-returns-after-a-recovery.md)
 - [A reader with no lineage skips a new cluster's reports (feed-behind)](bugs/recovery/feed-behind.md)
+- [Given-up settings vanished, and so did reports on a full disk](bugs/recovery/given-up-settings-vanish.md)
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
+- [A merge settled given-up changes that only looked as if they were in force](bugs/recovery/merge-drops-settings-that-look-alike.md)
+- [A merge installed the edit of a revoked certificate](bugs/recovery/merge-installs-a-revoked-edit.md)
+- [A member that gained a vote never merged](bugs/recovery/monitor-that-gains-a-vote-never-merges.md)
 - [noted-1: a restore threw away what the agents had spooled](bugs/recovery/noted-1-spools-after-a-restore.md)
 - [Seven stated losses, shown on real processes](bugs/recovery/noted-1-stated-losses.md)
 - [noted-4: earlier events lost with two bad disks, not seen again](bugs/recovery/noted-4-two-bad-disks.md)
@@ -774,6 +884,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
 - [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
 - [ops-3: a backup that was put back a second time passed for a restart](bugs/recovery/ops-3-backup-put-back-twice.md)
+- [A revocation did not come back with its monitors](bugs/recovery/recovery-undoes-a-revocation.md)
+- [A replaced monitor kept acknowledged reports to itself](bugs/recovery/returning-monitor-keeps-its-reports.md)
+- [A merge left a moved rule in no set](bugs/recovery/returning-monitor-removes-a-moved-rule.md)
 - [After a rollback, a node with a dead one's id could not use the spool folder](bugs/recovery/reused-id-has-no-spool.md)
 - [After 17 outages, the list of gaps never ends (thaw-1)](bugs/recovery/thaw-1-feed-never-ends.md)
 - [tools-1: a backup beside two older survivors gave false reports](bugs/recovery/tools-1-backup-beside-survivors.md)
@@ -802,7 +915,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [dialect-5: a case of a local Scala 3 enum never matches](bugs/rules/dialect-5-local-enum.md)
 - [What else a query's early read breaks (early-read-loss, early-read-wait)](bugs/rules/early-read-the-whole-kind.md)
 - [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
+- [A live trial missed a sender that came during it](bugs/rules/live-trial-misses-a-new-sender.md)
 - [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
+- [`map --from` stopped at joins](bugs/rules/map-from-stops-at-joins.md)
+- [The map named a wrong sender](bugs/rules/map-names-a-wrong-sender.md)
+- [The manual said that the map leaves out an ask's reply](bugs/rules/map-shows-what-the-manual-leaves-out.md)
 - [A step window that stayed open after an early read](bugs/rules/miss-after-early-read.md)
 - [A misspelt class held for ever, or reported correct flows (misspelt-class, connectors-17b)](bugs/rules/misspelt-class.md)
 - [No rule can name a Scala 3 enum's case with no parameters (outside-4)](bugs/rules/outside-4-enum-case.md)
@@ -819,12 +936,26 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [rules-3: a field named `value` inside an `Option` was read as something else](bugs/rules/rules-3-value-in-an-option.md)
 - [rules-5: an entity had one path in `rules test` and another on a live cluster](bugs/rules/rules-5-entity-path.md)
 - [rules-6: a text literal was changed](bugs/rules/rules-6-composed-literals.md)
+- [`applies to` counted another service's steps](bugs/rules/scope-counts-other-services-steps.md)
 - [A story shows one of an event's several races (shelf-2)](bugs/rules/shelf-2-story-shows-one-race-of-several.md)
 - [Steps after an early read](bugs/rules/steps-after-an-early-read.md)
 - [A story lacked the report of a rule that had ended](bugs/rules/story-lacks-an-ended-rules-report.md)
+- [`--strict` accepted a file that requires another service's event](bugs/rules/strict-other-service.md)
+- [`suggest` dropped a race in silence](bugs/rules/suggest-drops-a-race-unsaid.md)
+- [`suggest` hid a key that could not be read](bugs/rules/suggest-hides-a-refused-method.md)
+- [`suggest` said ALWAYS of a broken rule](bugs/rules/suggest-says-always-of-a-broken-rule.md)
+- [`suggest` understated the longest time](bugs/rules/suggest-understates-the-longest-time.md)
 - [A suggested rule still reported the mended flow (fixed)](bugs/rules/suggested-rule-reported-the-mend.md)
+- [A summary denied an event that its chain had](bugs/rules/summary-denies-an-earlier-event.md)
+- [A switch of any rule hid the past from trials](bugs/rules/switch-hides-the-past-from-trials.md)
 - [tell-11: `expect ... with (o: null)` failed though the report was there](bugs/rules/tell-11-null-in-a-rule-test.md)
 - [Many switches stopped all checking, with no gap (tools-2)](bugs/rules/tools-2-many-switches.md)
+- [A trial forgot a deleted node's loss](bugs/rules/trial-forgets-a-deleted-nodes-loss.md)
+- [A trial forgot a peer with no agent](bugs/rules/trial-forgets-a-peer-with-no-agent.md)
+- [A trial forgot all but four outages](bugs/rules/trial-forgets-the-fifth-outage.md)
+- [A trial trusted a declared class that no JVM has](bugs/rules/trial-trusts-a-class-that-no-jvm-has.md)
+- [Two different sends were called a retry](bugs/rules/two-sends-called-a-retry.md)
+- [A misspelt kind in a window of steps was silent for good](bugs/rules/unknown-kind-in-steps-is-silent.md)
 - [`caused by` took an unreadable element for a non-match (judge-3)](bugs/rules/unreadable-element-of-a-cause.md)
 - [wire-6: if your `Done` is a case of a Scala 3 enum, a rule's `Done` also matches the framework's](bugs/rules/wire-6-enum-namesake.md)
 
@@ -832,16 +963,31 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [Another user could take a dead monitor's port and be sent entries](bugs/security/K21-port-taken-at-once.md)
 - [`credentials` brought an old hash key back without a word (admitted-31)](bugs/security/admitted-31-old-hash-key.md)
+- [bearer-token-without-expiry: a token with `exp: null`, or just expired, was accepted](bugs/security/bearer-token-without-expiry.md)
 - [A renewal that cannot work stops the cluster at its next election (cellar-1)](bugs/security/cellar-1-renewal-that-cannot-work.md)
 - [A renewal that is unreadable at first is never read again (cellar-2)](bugs/security/cellar-2-renewal-read-once.md)
 - [A key with text before it is refused (cellar-4)](bugs/security/cellar-4-key-with-a-preamble.md)
 - [A refused renewal keeps a removed authority trusted (census-2)](bugs/security/census-2-refused-renewal-keeps-an-authority.md)
 - [Good keys of administrators and agents are refused (census-3, census-3b)](bugs/security/census-3-good-key-is-refused.md)
+- [crash-loses-who-recovered: a crash could lose the record of `monitors init` or `recover`](bugs/security/crash-loses-who-recovered.md)
+- [hashed-id-blinds-other-ids: a hashed path made other fields of its last name unreadable](bugs/security/hashed-id-blinds-other-ids.md)
 - [A hashed value stayed in the clear in the ring's file (hashed-value-stays-in-the-ring)](bugs/security/hashed-value-stays-in-the-ring.md)
 - [kept-8: open connections outlived their authority](bugs/security/kept-8-open-connections.md)
 - [The witness kept the credentials of its start (libs-7)](bugs/security/libs-7-witness-old-credentials.md)
 - [The witness was an admin (noted-42)](bugs/security/noted-42-witness-was-an-admin.md)
+- [oneof-shows-a-hashed-member: the name of a `oneof` showed its hashed member](bugs/security/oneof-shows-a-hashed-member.md)
 - [ops-2: a new authority locked every agent out](bugs/security/ops-2-new-authority-locks-agents-out.md)
+- [readers-see-the-secret: readers could see the secret that guards keys and ids](bugs/security/readers-see-the-secret.md)
+- [record-omits-a-field-read-anew: the record omitted a field that agents began to read](bugs/security/record-omits-a-field-read-anew.md)
+- [record-omits-values-of-a-webhook: the record did not say that a webhook gets values](bugs/security/record-omits-values-of-a-webhook.md)
+- [reference-shows-a-hashed-id: a rule could read a hashed actor's id through a reference](bugs/security/reference-shows-a-hashed-id.md)
+- [restore-undoes-a-revocation: a revoked certificate worked again after a restore](bugs/security/restore-undoes-a-revocation.md)
+- [The cluster took a replaced hash key again, and never took a new one rule by rule](bugs/security/retired-hash-key-returns.md)
+- [revoked-agent-still-sends: an agent's certificate could not be revoked](bugs/security/revoked-agent-still-sends.md)
+- [revoked-reader-gets-later-report: a revoked reader got a report that was made after the revocation](bugs/security/revoked-reader-gets-later-report.md)
+- [set-admin-names-any-author: a set's admin could name anybody as a change's author](bugs/security/set-admin-names-any-author.md)
+- [set-admin-reads-a-hashed-field: a hashed field left in the clear by another of its names](bugs/security/set-admin-reads-a-hashed-field.md)
+- [set-admin-unhashes-another-sets-show: a set's admin took the hash from a field that another set shows](bugs/security/set-admin-unhashes-another-sets-show.md)
 - [A replaced authority's admin still got in](bugs/security/upkeep-5-resumed-sessions.md)
 - [upkeep-7: renewing the agents' certificate brought back the old hash key](bugs/security/upkeep-7-renewal-and-the-hash-key.md)
 - [vault-3: probe locks a good agent out](bugs/security/vault-3-probe-locks-a-good-agent-out.md)
@@ -853,6 +999,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What a stream sent while it started was reported (agent-4)](bugs/services/agent-4-stream-start.md)
 - [A request with a late body came after earlier requests (agent-6)](bugs/services/agent-6-http-body.md)
 - [apps-8: requests to a handler of one connection were put in order](bugs/services/apps-8-http-connection-handlers.md)
+- [atomic-write-is-read-in-parts: a read of one event did not follow the others of its transaction](bugs/services/atomic-write-is-read-in-parts.md)
 - [A consumer's interceptor made the thread read its whole batch (bridge-10)](bugs/services/bridge-10-interceptor-read-the-batch.md)
 - [A record that came by the application's queue was not read (bridge-14, admitted-10)](bugs/services/bridge-14-records-by-a-queue.md)
 - [With `link-hosts`, a response lost its caller as a cause (bridge-15)](bugs/services/bridge-15-linked-response.md)
@@ -864,6 +1011,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [`Source.future` lost its cause if the future was complete (bridge-6)](bugs/services/bridge-6-complete-future.md)
 - [A record whose topic an interceptor changed was cut from its write (bridge-7, outside-9)](bugs/services/bridge-7-rerouted-topic.md)
 - [The chunks that Play's client streamed were no entrances (bridge-9)](bugs/services/bridge-9-streamed-response.md)
+- [bytes-in-a-queue-have-no-cause: an array from a queue had an unknown past, and known causes](bugs/services/bytes-in-a-queue-have-no-cause.md)
+- [commit-overtakes-callbacks: a reader of committed records did not follow the sends' callbacks](bugs/services/commit-overtakes-callbacks.md)
 - [Confluent's builds of Kafka's client counted as unknown (confluent-client)](bugs/services/confluent-client-counted-as-unknown.md)
 - [Crossings under other programs](bugs/services/crossings-other-programs.md)
 - [dialect-3: an offer that replaces a waiting one takes its causes](bugs/services/dialect-3-replaced-offer.md)
@@ -890,12 +1039,20 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [outside-6: what came out of a `flatMapConcat` with a parallelism lost its causes](bugs/services/outside-6-wide-concat.md)
 - [outside-7: the first record of a transactional stream lost its causes](bugs/services/outside-7-first-transaction.md)
 - [The answer to a malformed request was no exit (parsing-error)](bugs/services/parsing-error-answer-was-no-exit.md)
+- [queued-value-is-not-read: some ways through a blocking queue were no read](bugs/services/queued-value-is-not-read.md)
+- [record-from-a-queue-is-no-cause: a record from the application's queue was known not to be a cause](bugs/services/record-from-a-queue-is-no-cause.md)
+- [recovered-event-was-never-persisted: a write that timed out and was then recovered counted as not written](bugs/services/recovered-event-was-never-persisted.md)
+- [recovery-does-not-follow-persists: what another actor recovered did not follow its `persists`](bugs/services/recovery-does-not-follow-persists.md)
 - [relay-3: a node with no gRPC is a gap once it listens to a `Context` of grpc-context 1.27](bugs/services/relay-3-old-grpc-context.md)
 - [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
 - [Three chains in 40,000 cases with spoilt crossings](bugs/services/spoilt-crossings-campaign.md)
+- [stamp-in-grpc-trailers: the application saw the stamp in a failure of gRPC](bugs/services/stamp-in-grpc-trailers.md)
 - [A crossing whose partner was not known passed for a root](bugs/services/unknown-partner-passed-for-a-root.md)
+- [`unmonitored calls` doubts calls that are direct (open)](bugs/services/unmonitored-doubts-linked-responses.md)
+- [A gateway that passed a stamp on defeated `unmonitored calls`](bugs/services/unmonitored-gateway-gives-false-reports.md)
+- [upload: causes end at `fileUpload` and `storeUploadedFile`](bugs/services/upload.md)
 - [wire-1: the error that a gRPC caller gets does not follow the handler that threw it](bugs/services/wire-1-grpc-handler-throws.md)
 - [wire-2: a gRPC call that the channel retries does not follow its first attempt](bugs/services/wire-2-grpc-retry.md)
 - [wire-3: a listener on a gRPC server's `Context` does not follow the caller's cancellation](bugs/services/wire-3-grpc-context-cancelled.md)
@@ -906,14 +1063,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A journal's writer had no agent](bugs/stores/K5-writer-with-no-agent.md)
 - [Edits of the rules made a monitor forget the journals' writes (anew-1)](bugs/stores/anew-1-edits-forget-writes.md)
+- [A loss reached the `persists` of the next 30 s](bugs/stores/loss-reaches-later-persists.md)
 - [Two stores were taken for one (order-1)](bugs/stores/order-1-two-stores.md)
 - [A snapshot was not ordered after its save, and two stores of one sort were taken for one (order-2)](bugs/stores/order-2-snapshots-and-stores.md)
 - [What a store's plugin told the application did not follow the writer (plugin-loses-the-writer)](bugs/stores/plugin-loses-the-writer.md)
+- [The events before a `then` ignored a writer with no agent](bugs/stores/sequence-ignores-a-writer-with-no-agent.md)
 - [A monitor that had been away missed a writer with no agent (shift-1)](bugs/stores/shift-1-absence-forgets-writes.md)
 - [After time was put aside, gaps blamed a JVM that did not exist (shift-5)](bugs/stores/shift-5-skip-blames-another-jvm.md)
 - [One old recovery left a concurrency rule unchecked for good (strain-5)](bugs/stores/strain-5-old-journal-doubts-races.md)
 - [A monitor that was away blamed a JVM that did not exist (tally-1)](bugs/stores/tally-1-late-writes-missed.md)
 - [tide-4: an exit passed for clean while a stored write had no answer](bugs/stores/tide-4-write-at-an-exit.md)
+- [A writer with no agent was missed where the archives did not answer](bugs/stores/unanswered-question-hides-a-writer.md)
+- [`unless` ignored a writer with no agent](bugs/stores/unless-ignores-a-writer-with-no-agent.md)
 
 ### Tests
 
@@ -949,12 +1110,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A mute on reports of 0.6.0 is accepted and mutes nothing (hush-1)](bugs/upgrades/hush-1-new-mute-mutes-nothing.md)
 - [`rules apply` hands a mute of 0.6.0 to a newer clause (hush-3)](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md)
 - [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
+- [An upgrade on full disks never served if the ledger was slow to read](bugs/upgrades/large-ledger-never-gets-room.md)
 - [An old agent passes for complete (noted-20)](bugs/upgrades/noted-20-old-agents-pass-for-complete.md)
 - [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
+- [A refused agent hid a race](bugs/upgrades/refused-agent-hides-a-race.md)
 - [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
 - [Switching on a rule that 0.1.0 stored put its whole past under a gap (tools-4)](bugs/upgrades/tools-4-old-rule-switched-on.md)
 - [A trial on an archive of 0.7.0 overlooked a declared loss](bugs/upgrades/trial-on-an-old-archive.md)
+- [An upgrade on full disks dropped every copy of some slices](bugs/upgrades/upgrade-drops-every-copy.md)
+- [An upgrade ended the mutes of bugs that pass a future](bugs/upgrades/upgrade-ends-mutes.md)
+- [The checks of an upgrade had come to ask for almost nothing](bugs/upgrades/upgrade-keeps-everything.md)
 - [vault-2: unused declaration ends a mute](bugs/upgrades/vault-2-unused-declaration-ends-a-mute.md)
 
 ## Ids
@@ -968,6 +1134,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `accent-5` | [accent-5-an-entity-started-from-nothing](bugs/actors/accent-5-an-entity-started-from-nothing.md) |
 | `accent-6` | [accent-6-a-routee-started-from-nothing](bugs/actors/accent-6-a-routee-started-from-nothing.md) |
 | `accent-7` | [accent-7-body-read-byte-by-byte](bugs/services/accent-7-body-read-byte-by-byte.md) |
+| `ack-sink` | [ack-sink](bugs/actors/ack-sink.md) |
+| `adapter-of-a-done-future-loses-it` | [unread-response-orders-the-caller](bugs/futures/unread-response-orders-the-caller.md) |
 | `admin-1` | [admin-1-refilled-archive-drops-newest](bugs/recovery/admin-1-refilled-archive-drops-newest.md) |
 | `admin-2` | [admin-2-full-archives-make-no-copies](bugs/membership/admin-2-full-archives-make-no-copies.md) |
 | `admin-3` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
@@ -1070,6 +1238,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `apps-12` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `apps-13` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `archive-rounds` | [needless-gaps](decisions/needless-gaps.md) |
+| `atomic-write-is-read-in-parts` | [atomic-write-is-read-in-parts](bugs/services/atomic-write-is-read-in-parts.md) |
+| `atomic-write-is-stored-in-parts` | [atomic-write-is-stored-in-parts](bugs/actors/atomic-write-is-stored-in-parts.md) |
 | `attic-1` | [attic-1-no-inode-hides-a-run](bugs/recovery/attic-1-no-inode-hides-a-run.md) |
 | `attic-2` | [attic-2-end-while-switched-off](bugs/actors/attic-2-end-while-switched-off.md) |
 | `attic-3` | [attic-3-added-routee-found-gone](bugs/actors/attic-3-added-routee-found-gone.md) |
@@ -1084,6 +1254,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
 | `blame-3` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
 | `blame-heavy` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md), [one-heap-pool](decisions/one-heap-pool.md) |
+| `blocking-subscribe-loses-its-wait` | [blocking-subscribe-loses-its-wait](bugs/order/blocking-subscribe-loses-its-wait.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
 | `bridge-3` | [bridge-3-request-sent-again](bugs/services/bridge-3-request-sent-again.md) |
@@ -1106,7 +1277,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `brogue-2` | [brogue-2-grown-routee-under-through](bugs/actors/brogue-2-grown-routee-under-through.md) |
 | `builder-actor-misnamed` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
 | `builder-entity-unrecorded` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
+| `burst-goodput` | [burst-goodput](bugs/overload/burst-goodput.md) |
 | `busy-sends-have-no-line` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `bytes-in-a-queue-have-no-cause` | [bytes-in-a-queue-have-no-cause](bugs/services/bytes-in-a-queue-have-no-cause.md) |
+| `cancelled-task-is-no-wait` | [cancelled-task-is-no-wait](bugs/futures/cancelled-task-is-no-wait.md) |
+| `cancelling-supervisor-joins-the-ended` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md) |
 | `cellar-1` | [cellar-1-renewal-that-cannot-work](bugs/security/cellar-1-renewal-that-cannot-work.md) |
 | `cellar-2` | [cellar-2-renewal-read-once](bugs/security/cellar-2-renewal-read-once.md) |
 | `cellar-3` | [cellar-3-renewed-agent-still-alerts](bugs/alerts/cellar-3-renewed-agent-still-alerts.md) |
@@ -1123,6 +1298,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chaos-3` | [chaos-3-spools-not-asked](bugs/recovery/chaos-3-spools-not-asked.md) |
 | `chaos-4` | [chaos-4-rules-of-a-past-loss](bugs/gaps/chaos-4-rules-of-a-past-loss.md) |
 | `chaos-5` | [chaos-5-late-check-drops-counts](bugs/gaps/chaos-5-late-check-drops-counts.md) |
+| `chart-changes-a-version` | [chart-founds-an-empty-cluster](bugs/recovery/chart-founds-an-empty-cluster.md) |
 | `checked-late-early` | [checked-late-early](bugs/gaps/checked-late-early.md) |
 | `chore-1` | [chore-1-run-past-a-rollback-is-missed](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md) |
 | `chore-2` | [chore-2-spool-removes-a-run-past-a-restore](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md) |
@@ -1143,6 +1319,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `clients-11` | [clients-11-dropped-filter](bugs/clients/clients-11-dropped-filter.md) |
 | `close-1` | [close-1-a-task-passed-for-a-root](bugs/futures/close-1-a-task-passed-for-a-root.md), [close-1b-discarded-tasks](bugs/futures/close-1b-discarded-tasks.md), [close-1c-a-task-with-a-roots-hash](bugs/futures/close-1c-a-task-with-a-roots-hash.md) |
 | `close-2` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |
+| `closed-loader-cannot-send` | [closed-loader-cannot-send](bugs/agent/closed-loader-cannot-send.md) |
+| `commit-overtakes-callbacks` | [commit-overtakes-callbacks](bugs/services/commit-overtakes-callbacks.md) |
+| `completion-handler-is-a-root` | [completion-handler-is-a-root](bugs/futures/completion-handler-is-a-root.md) |
 | `confluent-client` | [confluent-client-counted-as-unknown](bugs/services/confluent-client-counted-as-unknown.md) |
 | `connectors-1` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
 | `connectors-2` | [connectors-2-late-writes](bugs/actors/connectors-2-late-writes.md) |
@@ -1166,6 +1345,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `container-3` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
 | `container-4` | [outage-gaps](decisions/outage-gaps.md) |
 | `container-never-joins` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `controller-in-a-set-up` | [controller-in-a-set-up](bugs/actors/controller-in-a-set-up.md) |
 | `core-1` | [core-1-misdated-records](bugs/clocks/core-1-misdated-records.md) |
 | `core-2` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
 | `core-3` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
@@ -1173,9 +1353,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-5` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `core-6` | [core-6-suspect-before-a-takeover](bugs/gaps/core-6-suspect-before-a-takeover.md) |
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
+| `counts-short-after-edit-behind` | [counts-short-after-edit-behind](bugs/gaps/counts-short-after-edit-behind.md) |
+| `coverage-says-none-left-after-skip` | [coverage-says-none-left-after-skip](bugs/gaps/coverage-says-none-left-after-skip.md) |
 | `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `crossing-old-order` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `dead-letter-names-nobody` | [saying-why](decisions/saying-why.md) |
+| `delayed-task-leaves-its-worker` | [delayed-task-leaves-its-worker](bugs/order/delayed-task-leaves-its-worker.md) |
+| `deleted-namespace-blinds-the-witness` | [witness-misses-unjoined-containers](bugs/gaps/witness-misses-unjoined-containers.md) |
 | `dialect-1` | [dialect-1-restart-with-children](bugs/actors/dialect-1-restart-with-children.md) |
 | `dialect-2` | [dialect-2c-specialized-kind](bugs/actors/dialect-2c-specialized-kind.md), [dialect-2-nested-kind](bugs/rules/dialect-2-nested-kind.md), [dialect-2b-local-object](bugs/rules/dialect-2b-local-object.md) |
 | `dialect-3` | [dialect-3-replaced-offer](bugs/services/dialect-3-replaced-offer.md) |
@@ -1186,6 +1370,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `dialect-8` | [dialect-8-mapped-ask](bugs/services/dialect-8-mapped-ask.md) |
 | `dialect-9` | [dialect-9-state-with-no-message](bugs/services/dialect-9-state-with-no-message.md) |
 | `dialect-10` | [dialect-9-state-with-no-message](bugs/services/dialect-9-state-with-no-message.md) |
+| `direct-replication-counts-steps` | [direct-replication-counts-steps](bugs/actors/direct-replication-counts-steps.md) |
 | `disk-1` | [disk-1-dropped-copies-never-return](bugs/recovery/disk-1-dropped-copies-never-return.md) |
 | `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
@@ -1205,12 +1390,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `effects-waiter-comes-late` | [fibers-are-chains-of-callbacks](decisions/fibers-are-chains-of-callbacks.md) |
 | `encore-1` | [encore-1-peer-in-a-long-silence](bugs/gaps/encore-1-peer-in-a-long-silence.md) |
 | `encore-2` | [encore-2-neighbour-removes-a-run-past-a-restore](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md) |
+| `entity-class-matches-nothing` | [entity-class-matches-nothing](bugs/agent/entity-class-matches-nothing.md) |
 | `envelope-made` | [envelope-made](bugs/actors/envelope-made.md) |
 | `envelope-opaque` | [envelope-opaque](bugs/actors/envelope-opaque.md) |
 | `envelope-proxy` | [envelope-opaque](bugs/actors/envelope-opaque.md) |
+| `failed-edit-returns-after-a-recovery` | [failed-edit-returns-after-a-recovery](bugs/recovery/failed-edit-returns-after-a-recovery.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
+| `feed-never-ends-a-withdrawn-gap` | [feed-never-ends-a-withdrawn-gap](bugs/clients/feed-never-ends-a-withdrawn-gap.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
+| `first-fiber-causes-all` | [first-fiber-causes-all](bugs/order/first-fiber-causes-all.md) |
+| `first-match-forgets-the-dropped` | [first-match-forgets-the-dropped](bugs/actors/first-match-forgets-the-dropped.md) |
 | `fleet-churn` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [fleet-reopened-match-under-a-checked-gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md) |
@@ -1220,12 +1410,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `fleet-slow-link` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `fleet-successor` | [every-find-monitors](decisions/every-find-monitors.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [every-find-monitors](decisions/every-find-monitors.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
-| `full-log` | [a-full-log-drops](decisions/a-full-log-drops.md) |
+| `forgotten-join-is-hidden` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md) |
+| `forgotten-join-with-a-send-is-hidden` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md) |
+| `full-log` | [full-log-drops-with-room-to-spare](bugs/overload/full-log-drops-with-room-to-spare.md), [a-full-log-drops](decisions/a-full-log-drops.md) |
+| `full-log-has-room` | [full-log-drops-with-room-to-spare](bugs/overload/full-log-drops-with-room-to-spare.md) |
 | `gale-1` | [gale-1-ended-node-still-sends](bugs/gaps/gale-1-ended-node-still-sends.md) |
 | `gale-2` | [gale-2-frozen-leader-sets-time-back](bugs/clocks/gale-2-frozen-leader-sets-time-back.md) |
 | `gale-3` | [gale-3-removed-member-undoes-verdicts](bugs/gaps/gale-3-removed-member-undoes-verdicts.md) |
 | `gale-4` | [gale-4-late-joiner-after-a-restart](bugs/gaps/gale-4-late-joiner-after-a-restart.md) |
-| `gate-names-no-test` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `gaps-wait-behind-reports` | [gaps-wait-behind-reports](bugs/overload/gaps-wait-behind-reports.md), [webhook-gaps-wait-behind-reports](bugs/overload/webhook-gaps-wait-behind-reports.md) |
+| `gate-names-no-test` | [gate-passes-a-test-that-waited](bugs/gate/gate-passes-a-test-that-waited.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `gate-passes-a-test-that-waited` | [gate-passes-a-test-that-waited](bugs/gate/gate-passes-a-test-that-waited.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-3` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md), [finding-an-actor-gone](decisions/finding-an-actor-gone.md), [free-names](decisions/free-names.md) |
@@ -1249,6 +1444,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `guest-8` | [guest-8-found-gone-and-stashed](bugs/actors/guest-8-found-gone-and-stashed.md) |
 | `guest-9` | [a-count-that-gossip-lowers](bugs/actors/a-count-that-gossip-lowers.md), [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
 | `guest-10` | [guest-10-entries-that-never-existed](bugs/actors/guest-10-entries-that-never-existed.md) |
+| `hashed-id-blinds-other-ids` | [hashed-id-blinds-other-ids](bugs/security/hashed-id-blinds-other-ids.md) |
 | `hashed-value-stays-in-the-ring` | [hashed-value-stays-in-the-ring](bugs/security/hashed-value-stays-in-the-ring.md) |
 | `heap-sum` | [many-searches-at-once](bugs/overload/many-searches-at-once.md), [one-heap-pool](decisions/one-heap-pool.md) |
 | `history-1` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md) |
@@ -1275,6 +1471,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `idiom-3` | [idiom-3-streamed-after-an-ask](bugs/services/idiom-3-streamed-after-an-ask.md) |
 | `idiom-4` | [idiom-4-last-of-a-group](bugs/services/idiom-4-last-of-a-group.md) |
+| `idle-dispatcher-forgets-its-order` | [idle-dispatcher-forgets-its-order](bugs/futures/idle-dispatcher-forgets-its-order.md) |
 | `join-loses-its-first-source` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-application](decisions/every-find-application.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
 | `jolt-1` | [dated-pasts](decisions/dated-pasts.md) |
 | `jolt-2` | [dated-pasts](decisions/dated-pasts.md) |
@@ -1342,11 +1539,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-send` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [killed-containers](decisions/killed-containers.md) |
 | `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
+| `large-ledger-never-gets-room` | [large-ledger-never-gets-room](bugs/upgrades/large-ledger-never-gets-room.md) |
 | `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
 | `last-2` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
+| `latch-forgets-early-releases` | [latch-forgets-early-releases](bugs/order/latch-forgets-early-releases.md) |
 | `late-1` | [late-1-gate-ends-first](bugs/gate/late-1-gate-ends-first.md) |
 | `late-2` | [late-2-scala-3](bugs/agent/late-2-scala-3.md) |
 | `late-3` | [late-3-empty-filter](bugs/clients/late-3-empty-filter.md) |
+| `late-receipt-loses-its-confirmation` | [late-receipt-loses-its-confirmation](bugs/actors/late-receipt-loses-its-confirmation.md) |
 | `leads-1` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
 | `leads-2` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
 | `leads-3` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
@@ -1370,6 +1570,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `libs-10` | [libs-10-torn-spool](bugs/agent/libs-10-torn-spool.md) |
 | `libs-11` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md) |
 | `libs-12` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `live-trial-misses-a-new-sender` | [live-trial-misses-a-new-sender](bugs/rules/live-trial-misses-a-new-sender.md) |
 | `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
 | `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
@@ -1377,12 +1578,24 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `loft-1` | [loft-1-act-while-off-never-ages](bugs/gaps/loft-1-act-while-off-never-ages.md) |
 | `loft-2` | [loft-2-remote-miss-with-a-hashed-kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md) |
 | `loft-3` | [loft-3-deferred-event-is-an-open-write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md) |
+| `long-mailbox-stalls-checking` | [long-mailbox-stalls-checking](bugs/overload/long-mailbox-stalls-checking.md) |
 | `loop-completes` | [loop-completes](bugs/futures/loop-completes.md) |
+| `loss-reaches-later-persists` | [loss-reaches-later-persists](bugs/stores/loss-reaches-later-persists.md) |
+| `lost-machine-becomes-many-gaps` | [lost-machine-becomes-many-gaps](bugs/gaps/lost-machine-becomes-many-gaps.md) |
 | `machine-holds-up-the-start` | [machine-holds-up-the-start](bugs/tests/machine-holds-up-the-start.md) |
+| `mailbox-with-a-deadline` | [sleeping-triggers](decisions/sleeping-triggers.md) |
+| `map-from-stops-at-joins` | [map-from-stops-at-joins](bugs/rules/map-from-stops-at-joins.md) |
+| `map-names-a-wrong-sender` | [map-names-a-wrong-sender](bugs/rules/map-names-a-wrong-sender.md) |
+| `map-shows-what-the-manual-leaves-out` | [map-shows-what-the-manual-leaves-out](bugs/rules/map-shows-what-the-manual-leaves-out.md) |
+| `merge-drops-settings-that-look-alike` | [merge-drops-settings-that-look-alike](bugs/recovery/merge-drops-settings-that-look-alike.md) |
+| `merge-installs-a-revoked-edit` | [merge-installs-a-revoked-edit](bugs/recovery/merge-installs-a-revoked-edit.md) |
+| `method-reference-gives-the-callers-kind` | [method-reference-gives-the-callers-kind](bugs/agent/method-reference-gives-the-callers-kind.md) |
 | `misspelt-class` | [misspelt-class](bugs/rules/misspelt-class.md) |
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `monitor-that-gains-a-vote-never-merges` | [monitor-that-gains-a-vote-never-merges](bugs/recovery/monitor-that-gains-a-vote-never-merges.md) |
+| `named-reply-has-no-line` | [named-reply-has-no-line](bugs/agent/named-reply-has-no-line.md) |
 | `neap-2` | [jolt-4-hung-leader-keeps-the-lead](bugs/ledger/jolt-4-hung-leader-keeps-the-lead.md) |
 | `neap-3` | [neap-3-story-after-a-long-freeze](bugs/clocks/neap-3-story-after-a-long-freeze.md) |
 | `noted-1` | [noted-1-spools-after-a-restore](bugs/recovery/noted-1-spools-after-a-restore.md), [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
@@ -1433,10 +1646,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-46` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-47` | [noted-47-stack-overflow-stops-the-ring](bugs/agent/noted-47-stack-overflow-stops-the-ring.md) |
 | `noted-48` | [limits-with-no-test](decisions/limits-with-no-test.md) |
-| `noted-49` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md) |
-| `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `noted-49` | [gaps-wait-for-a-replay](bugs/overload/gaps-wait-for-a-replay.md) |
+| `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md), [gaps-after-an-outage](decisions/gaps-after-an-outage.md) |
 | `noted-51` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
-| `noted-52` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [limits-with-no-test](decisions/limits-with-no-test.md), [two-days-of-faults](decisions/two-days-of-faults.md) |
+| `noted-52` | [gaps-wait-behind-reports](bugs/overload/gaps-wait-behind-reports.md) |
 | `noted-53` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-54` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-55` | [limits-with-no-test](decisions/limits-with-no-test.md) |
@@ -1458,6 +1671,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-73` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-74` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-75` | [limits-with-no-test](decisions/limits-with-no-test.md) |
+| `okhttp-queue` | [okhttp-queue](bugs/order/okhttp-queue.md) |
 | `old-agents` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-clusters` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `old-guava` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
@@ -1465,9 +1679,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `old-node-through-upgrade` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `old-thread` | [old-thread-through](bugs/gaps/old-thread-through.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
-| `one-thread` | [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `old-webhook-keeps-needless-gaps` | [old-webhook-keeps-needless-gaps](bugs/alerts/old-webhook-keeps-needless-gaps.md) |
+| `old-zio-joins-its-children` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md) |
+| `one-short-log-costs-verdicts` | [one-short-log-costs-verdicts](bugs/overload/one-short-log-costs-verdicts.md) |
+| `one-thread` | [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `one-thread-more` | [every-find-application](decisions/every-find-application.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `one-thread-through` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `oneof-shows-a-hashed-member` | [oneof-shows-a-hashed-member](bugs/security/oneof-shows-a-hashed-member.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
 | `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `operator-3` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
@@ -1497,6 +1715,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
 | `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md), [every-find-application](decisions/every-find-application.md) |
 | `order-42` | [witnesses-on-demand](decisions/witnesses-on-demand.md) |
+| `other-sets-edit-keeps-time-unchecked` | [other-sets-edit-keeps-time-unchecked](bugs/gaps/other-sets-edit-keeps-time-unchecked.md) |
 | `outside-1` | [outside-1-waits-for-a-send](bugs/services/outside-1-waits-for-a-send.md) |
 | `outside-2` | [outside-2-time-out-response](bugs/services/outside-2-time-out-response.md) |
 | `outside-3` | [outside-3-guava-futures](bugs/services/outside-3-guava-futures.md) |
@@ -1507,6 +1726,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `outside-8` | [outside-8-closed-loader](bugs/agent/outside-8-closed-loader.md) |
 | `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `overdue-gap-waits-for-the-ledger` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `overflow-is-no-cause-of-the-end` | [overflow-is-no-cause-of-the-end](bugs/actors/overflow-is-no-cause-of-the-end.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
 | `page-2` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
 | `page-3` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
@@ -1554,12 +1774,24 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-47` | [page-47-demo-ignores-tmpdir](bugs/clients/page-47-demo-ignores-tmpdir.md) |
 | `page-48` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
 | `page-49` | [a-chain-as-a-list](decisions/a-chain-as-a-list.md) |
-| `page-50` | [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
-| `page-51` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
-| `page-52` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
-| `page-53` | [page-contradicts-its-chains](bugs/clients/page-contradicts-its-chains.md) |
+| `page-50` | [page-50](bugs/gaps/page-50.md), [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
+| `page-51` | [page-51](bugs/clients/page-51.md) |
+| `page-52` | [page-52](bugs/clients/page-52.md) |
+| `page-53` | [page-53](bugs/gaps/page-53.md) |
+| `page-54` | [page-54](bugs/clients/page-54.md) |
+| `page-55` | [page-55](bugs/clients/page-55.md) |
+| `page-56` | [page-56](bugs/clients/page-56.md) |
+| `page-57` | [page-57](bugs/clients/page-57.md) |
+| `page-58` | [page-58](bugs/clients/page-58.md) |
+| `page-59` | [page-59](bugs/clients/page-59.md) |
+| `page-60` | [page-60](bugs/clients/page-60.md) |
+| `page-61` | [page-61](bugs/clients/page-61.md) |
+| `page-62` | [page-62](bugs/clients/page-62.md) |
+| `page-63` | [page-63](bugs/clients/page-63.md) |
+| `page-64` | [page-64](bugs/clients/page-64.md) |
 | `page-leads-to-no-deploy` | [links-from-the-pager](decisions/links-from-the-pager.md), [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
 | `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
+| `passivation-receives-a-stashed-command` | [passivation-receives-a-stashed-command](bugs/actors/passivation-receives-a-stashed-command.md) |
 | `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `pekko-2` | [pekko-2](decisions/pekko-2.md) |
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
@@ -1567,6 +1799,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `pipeline-with-no-join-is-unchecked` | [every-find-application](decisions/every-find-application.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
 | `plugin-loses-the-writer` | [plugin-loses-the-writer](bugs/stores/plugin-loses-the-writer.md) |
+| `polled-future` | [polled-future](bugs/futures/polled-future.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
 | `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |
@@ -1584,6 +1817,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `public-7` | [public-7-security-manager](bugs/agent/public-7-security-manager.md) |
 | `public-8` | [collections-in-rules](decisions/collections-in-rules.md) |
 | `public-9` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-application](decisions/every-find-application.md), [one-controller](decisions/one-controller.md) |
+| `queued-value-is-not-read` | [queued-value-is-not-read](bugs/services/queued-value-is-not-read.md) |
+| `quick-child-of-a-scope-is-joined` | [quick-child-of-a-scope-is-joined](bugs/order/quick-child-of-a-scope-is-joined.md) |
+| `quick-reply-is-no-cause-in-a-route` | [quick-reply-is-no-cause-in-a-route](bugs/futures/quick-reply-is-no-cause-in-a-route.md) |
 | `quorum-1` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `quorum-3` | [quorum-3-leader-cannot-be-called](bugs/ledger/quorum-3-leader-cannot-be-called.md) |
 | `quorum-4` | [quorum-4-one-follower-can-call](bugs/ledger/quorum-4-one-follower-can-call.md) |
@@ -1594,6 +1830,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `record-5` | [record-5-own-partner](bugs/order/record-5-own-partner.md) |
 | `record-6` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md) |
 | `record-7` | [K6b-what-a-report-takes-on-trust](bugs/order/K6b-what-a-report-takes-on-trust.md) |
+| `record-from-a-queue-is-no-cause` | [record-from-a-queue-is-no-cause](bugs/services/record-from-a-queue-is-no-cause.md) |
+| `record-omits-a-field-read-anew` | [record-omits-a-field-read-anew](bugs/security/record-omits-a-field-read-anew.md) |
+| `recovered-delivery-loses-its-cause` | [recovered-delivery-loses-its-cause](bugs/actors/recovered-delivery-loses-its-cause.md) |
+| `recovered-event-was-never-persisted` | [recovered-event-was-never-persisted](bugs/services/recovered-event-was-never-persisted.md) |
+| `recovery-undoes-a-revocation` | [recovery-undoes-a-revocation](bugs/recovery/recovery-undoes-a-revocation.md) |
+| `refused-agent-hides-a-race` | [refused-agent-hides-a-race](bugs/upgrades/refused-agent-hides-a-race.md) |
 | `relay-1` | [relay-1-stash-behind-an-interceptor](bugs/actors/relay-1-stash-behind-an-interceptor.md) |
 | `relay-2` | [relay-2-router-with-an-mdc](bugs/actors/relay-2-router-with-an-mdc.md) |
 | `relay-3` | [relay-3-old-grpc-context](bugs/services/relay-3-old-grpc-context.md) |
@@ -1602,20 +1844,32 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `relay-6` | [relay-6-promise-before-a-stash](bugs/actors/relay-6-promise-before-a-stash.md) |
 | `relay-7` | [relay-7-promise-of-a-busy-handler](bugs/actors/relay-7-promise-of-a-busy-handler.md) |
 | `reliable-delivery-hides-causes` | [reliable-delivery](decisions/reliable-delivery.md) |
+| `repeated-add-brings-back-a-webhook` | [repeated-add-brings-back-a-webhook](bugs/clients/repeated-add-brings-back-a-webhook.md) |
 | `replicated-event-loses-its-cause` | [replicated-event-loses-its-past](bugs/actors/replicated-event-loses-its-past.md) |
 | `replicated-event-loses-its-past` | [replicated-event-loses-its-past](bugs/actors/replicated-event-loses-its-past.md) |
 | `rest-1` | [rest-1-slow-monitor-stays-out](bugs/overload/rest-1-slow-monitor-stays-out.md) |
+| `restart-backoff` | [restart-backoff](bugs/actors/restart-backoff.md) |
+| `restart-in-a-long-mailbox` | [restart-in-a-long-mailbox](bugs/overload/restart-in-a-long-mailbox.md) |
+| `restore-forgets-an-unjoined-container` | [witness-misses-unjoined-containers](bugs/gaps/witness-misses-unjoined-containers.md) |
+| `restore-undoes-a-revocation` | [restore-undoes-a-revocation](bugs/security/restore-undoes-a-revocation.md) |
+| `restore-undoes-a-tools-revocation` | [restore-undoes-a-revocation](bugs/security/restore-undoes-a-revocation.md) |
+| `retention-hides-an-unjoined-container` | [witness-misses-unjoined-containers](bugs/gaps/witness-misses-unjoined-containers.md) |
+| `retention-undoes-a-later-limit` | [retention-undoes-a-later-limit](bugs/clients/retention-undoes-a-later-limit.md) |
 | `retry-1` | [retry-1-stashed-kafka-record](bugs/services/retry-1-stashed-kafka-record.md) |
 | `retry-2` | [retry-2-cache-miss-before-a-stash](bugs/futures/retry-2-cache-miss-before-a-stash.md) |
 | `retry-3` | [retry-3-reused-completer](bugs/agent/retry-3-reused-completer.md) |
 | `retry-4` | [retry-4-when-all-complete](bugs/futures/retry-4-when-all-complete.md) |
 | `retry-5` | [retry-5-listenable-future-task](bugs/futures/retry-5-listenable-future-task.md) |
 | `retry-6` | [retry-6-sequential-executor](bugs/futures/retry-6-sequential-executor.md) |
+| `returning-monitor-keeps-its-reports` | [returning-monitor-keeps-its-reports](bugs/recovery/returning-monitor-keeps-its-reports.md) |
+| `returning-monitor-removes-a-moved-rule` | [returning-monitor-removes-a-moved-rule](bugs/recovery/returning-monitor-removes-a-moved-rule.md) |
 | `review-1` | [review-1-rejoin-that-never-ends](bugs/ledger/review-1-rejoin-that-never-ends.md) |
 | `review-2` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
 | `review-3` | [review-3-state-fills-the-heap](bugs/overload/review-3-state-fills-the-heap.md) |
 | `review-4` | [review-4-many-silent-nodes](bugs/overload/review-4-many-silent-nodes.md) |
 | `review-5` | [review-5-scripts-lost-their-two-hours](bugs/tests/review-5-scripts-lost-their-two-hours.md) |
+| `revoked-agent-still-sends` | [revoked-agent-still-sends](bugs/security/revoked-agent-still-sends.md) |
+| `revoked-reader-gets-later-report` | [revoked-reader-gets-later-report](bugs/security/revoked-reader-gets-later-report.md) |
 | `rule-changes-the-application` | [rule-changes-the-application](bugs/rules/rule-changes-the-application.md) |
 | `rules-1` | [rules-1-simple-names](bugs/rules/rules-1-simple-names.md), [rules-1b-a-folder-too-large](bugs/rules/rules-1b-a-folder-too-large.md) |
 | `rules-2` | [rules-2-object-in-tests](bugs/rules/rules-2-object-in-tests.md) |
@@ -1635,7 +1889,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `runaway-slice` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `runaway-stall` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `runaway-story` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `scala-3` | [late-2-scala-3](bugs/agent/late-2-scala-3.md), [scala-3-queue-loses-its-past](bugs/agent/scala-3-queue-loses-its-past.md) |
+| `scheduler-of-one-thread-loses-its-order` | [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md) |
+| `scope-counts-other-services-steps` | [scope-counts-other-services-steps](bugs/rules/scope-counts-other-services-steps.md) |
 | `second-loss` | [second-loss-rest](bugs/gaps/second-loss-rest.md), [second-loss](bugs/gaps/second-loss.md) |
+| `second-of-two-never-rejoins` | [second-of-two-never-rejoins](bugs/ledger/second-of-two-never-rejoins.md) |
 | `seed-770450` | [rare-seeds](bugs/gaps/rare-seeds.md), [old-futures-on-a-path](decisions/old-futures-on-a-path.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1676,9 +1934,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seen-5` | [edges-of-pools-and-scopes](bugs/futures/edges-of-pools-and-scopes.md) |
 | `seen-6` | [seen-6-gate-misses-a-hand-off](bugs/gate/seen-6-gate-misses-a-hand-off.md) |
 | `seen-7` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `sequence-ignores-a-writer-with-no-agent` | [sequence-ignores-a-writer-with-no-agent](bugs/stores/sequence-ignores-a-writer-with-no-agent.md) |
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
 | `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-late-callback` | [housekeeping-made-suspects](bugs/order/housekeeping-made-suspects.md) |
 | `services-linked-grpc` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-linked-http` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-linked-jdk-http` | [every-find-monitors](decisions/every-find-monitors.md) |
@@ -1694,6 +1954,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `services-traced` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-two-brokers` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-two-readers` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `servlet-thread-orders-its-requests` | [servlet-thread-orders-its-requests](bugs/order/servlet-thread-orders-its-requests.md) |
+| `set-admin-names-any-author` | [set-admin-names-any-author](bugs/security/set-admin-names-any-author.md) |
+| `set-admin-reads-a-hashed-field` | [set-admin-reads-a-hashed-field](bugs/security/set-admin-reads-a-hashed-field.md) |
+| `set-admin-unhashes-another-sets-show` | [set-admin-unhashes-another-sets-show](bugs/security/set-admin-unhashes-another-sets-show.md) |
 | `shed-1` | [shed-1-hot-key-near-a-start](bugs/gaps/shed-1-hot-key-near-a-start.md) |
 | `shelf-1` | [shelf-1-short-disk-is-never-steady](bugs/membership/shelf-1-short-disk-is-never-steady.md) |
 | `shelf-2` | [shelf-2-story-shows-one-race-of-several](bugs/rules/shelf-2-story-shows-one-race-of-several.md) |
@@ -1705,6 +1969,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `shift-5` | [shift-5-skip-blames-another-jvm](bugs/stores/shift-5-skip-blames-another-jvm.md) |
 | `shift-6` | [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `shift-7` | [shift-7-takeover-through-an-outage](bugs/membership/shift-7-takeover-through-an-outage.md) |
+| `sibling-restart-is-not-caused` | [sibling-restart-is-not-caused](bugs/actors/sibling-restart-is-not-caused.md) |
 | `skew-1` | [skew-1-slewed-leader-moves-deadlines](bugs/clocks/skew-1-slewed-leader-moves-deadlines.md) |
 | `skew-2` | [skew-2-new-leader-keeps-its-doubt](bugs/clocks/skew-2-new-leader-keeps-its-doubt.md) |
 | `skew-3` | [skew-3-outage-of-no-length](bugs/clocks/skew-3-outage-of-no-length.md) |
@@ -1715,6 +1980,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `skew-8` | [skew-8-story-hides-misdated-events](bugs/clocks/skew-8-story-hides-misdated-events.md) |
 | `skew-9` | [skew-9-suspended-monitors](bugs/clocks/skew-9-suspended-monitors.md) |
 | `slack-1` | [one-controller](decisions/one-controller.md) |
+| `sleeping-fibers-hide-races` | [sleeping-fibers-hide-races](bugs/order/sleeping-fibers-hide-races.md) |
 | `slow-after-takeover` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [shares-by-speed](decisions/shares-by-speed.md) |
 | `slow-flood` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
@@ -1725,6 +1991,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `soak-2` | [soak-2-replay-waits-for-a-dropped-slice](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md) |
 | `soak-3` | [soak-3-late-stop-left-out](bugs/order/soak-3-late-stop-left-out.md) |
 | `spill-1` | [spill-1-copies-leave-no-room](bugs/gaps/spill-1-copies-leave-no-room.md) |
+| `spring-async` | [spring-async](bugs/order/spring-async.md) |
+| `stamp-in-grpc-trailers` | [stamp-in-grpc-trailers](bugs/services/stamp-in-grpc-trailers.md) |
 | `store-1` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md) |
 | `store-2` | [store-2-webhook-reopens-a-gap](bugs/alerts/store-2-webhook-reopens-a-gap.md) |
 | `store-3` | [store-3-upgrade-drops-state](bugs/upgrades/store-3-upgrade-drops-state.md) |
@@ -1735,12 +2003,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `strain-3` | [strain-3-races-after-a-peer](bugs/gaps/strain-3-races-after-a-peer.md) |
 | `strain-4` | [strain-4-end-within-an-outage](bugs/gaps/strain-4-end-within-an-outage.md) |
 | `strain-5` | [strain-5-old-journal-doubts-races](bugs/stores/strain-5-old-journal-doubts-races.md) |
+| `stranger-blocks-a-recovery` | [advice-to-recover-without-a-running-monitor](bugs/recovery/advice-to-recover-without-a-running-monitor.md) |
 | `stream-ends` | [ends-of-streams](decisions/ends-of-streams.md) |
 | `stress-1` | [stress-1-room-never-came-back](bugs/overload/stress-1-room-never-came-back.md) |
 | `stress-2` | [stress-2-agents-lock-each-other-out](bugs/agent/stress-2-agents-lock-each-other-out.md) |
 | `stress-3` | [stress-3-costly-rule](bugs/overload/stress-3-costly-rule.md) |
 | `stress-4` | [stress-4-newest-batches-dropped](bugs/overload/stress-4-newest-batches-dropped.md) |
-| `strict-other-service` | [every-find-application](decisions/every-find-application.md), [what-users-could-not-write](decisions/what-users-could-not-write.md) |
+| `strict-other-service` | [strict-other-service](bugs/rules/strict-other-service.md) |
+| `suggest-drops-a-race-unsaid` | [suggest-drops-a-race-unsaid](bugs/rules/suggest-drops-a-race-unsaid.md) |
+| `suggest-hides-a-refused-method` | [suggest-hides-a-refused-method](bugs/rules/suggest-hides-a-refused-method.md) |
+| `suggest-says-always-of-a-broken-rule` | [suggest-says-always-of-a-broken-rule](bugs/rules/suggest-says-always-of-a-broken-rule.md) |
+| `suggest-understates-the-longest-time` | [suggest-understates-the-longest-time](bugs/rules/suggest-understates-the-longest-time.md) |
+| `summary-denies-an-earlier-event` | [summary-denies-an-earlier-event](bugs/rules/summary-denies-an-earlier-event.md) |
+| `switch-hides-the-past-from-trials` | [switch-hides-the-past-from-trials](bugs/rules/switch-hides-the-past-from-trials.md) |
 | `tally-1` | [tally-1-late-writes-missed](bugs/stores/tally-1-late-writes-missed.md) |
 | `tally-2` | [tally-2-monitored-peer-left-behind](bugs/gaps/tally-2-monitored-peer-left-behind.md) |
 | `teams` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
@@ -1770,6 +2045,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `trial-1` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `trial-2` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `trial-3` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `trial-forgets-a-deleted-nodes-loss` | [trial-forgets-a-deleted-nodes-loss](bugs/rules/trial-forgets-a-deleted-nodes-loss.md) |
+| `trial-forgets-a-peer-with-no-agent` | [trial-forgets-a-peer-with-no-agent](bugs/rules/trial-forgets-a-peer-with-no-agent.md) |
+| `trial-forgets-the-fifth-outage` | [trial-forgets-the-fifth-outage](bugs/rules/trial-forgets-the-fifth-outage.md) |
+| `trial-misses-a-handler-that-hangs` | [trial-misses-a-handler-that-hangs](bugs/agent/trial-misses-a-handler-that-hangs.md) |
+| `trial-trusts-a-class-that-no-jvm-has` | [trial-trusts-a-class-that-no-jvm-has](bugs/rules/trial-trusts-a-class-that-no-jvm-has.md) |
 | `turn-1` | [turn-1-lone-monitor-removed-early](bugs/membership/turn-1-lone-monitor-removed-early.md) |
 | `turn-2` | [turn-2-starved-restart](bugs/overload/turn-2-starved-restart.md) |
 | `turns-1` | [turns-1-checked-exceptions](bugs/agent/turns-1-checked-exceptions.md) |
@@ -1779,14 +2059,26 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `turns-5` | [turns-5b-an-actor-read-class-files](bugs/agent/turns-5b-an-actor-read-class-files.md) |
 | `turns-6` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `two-sends-called-a-retry` | [two-sends-called-a-retry](bugs/rules/two-sends-called-a-retry.md) |
+| `two-slow-disks` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
+| `unknown-kind-in-steps-is-silent` | [unknown-kind-in-steps-is-silent](bugs/rules/unknown-kind-in-steps-is-silent.md) |
+| `unless-ignores-a-writer-with-no-agent` | [unless-ignores-a-writer-with-no-agent](bugs/stores/unless-ignores-a-writer-with-no-agent.md) |
+| `unmonitored-doubts-linked-responses` | [unmonitored-doubts-linked-responses](bugs/services/unmonitored-doubts-linked-responses.md) |
+| `unmonitored-gateway-gives-false-reports` | [unmonitored-gateway-gives-false-reports](bugs/services/unmonitored-gateway-gives-false-reports.md) |
 | `unmounted-volume` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `unread-response-orders-the-caller` | [unread-response-orders-the-caller](bugs/futures/unread-response-orders-the-caller.md) |
 | `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `unrelated-death-delays-all` | [unrelated-death-delays-all](bugs/overload/unrelated-death-delays-all.md) |
 | `unrelated-rare` | [unrelated-rare](bugs/gaps/unrelated-rare.md) |
 | `unrelated-window` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `untidy-1` | [untidy-lives](bugs/order/untidy-lives.md) |
 | `untidy-2` | [untidy-lives](bugs/order/untidy-lives.md) |
 | `untidy-3` | [untidy-3-twin-under-a-new-hash](bugs/order/untidy-3-twin-under-a-new-hash.md) |
 | `untidy-4` | [untidy-3-twin-under-a-new-hash](bugs/order/untidy-3-twin-under-a-new-hash.md) |
+| `upgrade-drops-every-copy` | [upgrade-drops-every-copy](bugs/upgrades/upgrade-drops-every-copy.md) |
+| `upgrade-ends-mutes` | [upgrade-ends-mutes](bugs/upgrades/upgrade-ends-mutes.md) |
+| `upgrade-forgets-a-services-events` | [strict-other-service](bugs/rules/strict-other-service.md) |
+| `upgrade-keeps-everything` | [upgrade-keeps-everything](bugs/upgrades/upgrade-keeps-everything.md) |
 | `upkeep-1` | [upkeep-1-second-cluster](bugs/recovery/upkeep-1-second-cluster.md) |
 | `upkeep-2` | [upkeep-2-forgotten-nodes](bugs/gaps/upkeep-2-forgotten-nodes.md) |
 | `upkeep-3` | [upkeep-3-late-copy](bugs/ledger/upkeep-3-late-copy.md) |
@@ -1800,6 +2092,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `upkeep-11` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-12` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
 | `upkeep-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `upload` | [upload](bugs/services/upload.md), [wire-5-upload-read-ahead](bugs/services/wire-5-upload-read-ahead.md) |
 | `user-2` | [saying-why](decisions/saying-why.md) |
 | `user-3` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md) |
 | `user-5` | [saying-why](decisions/saying-why.md) |
@@ -1819,6 +2112,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `verdicts-8` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-9` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-10` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
+| `wait-for-children-forgets-the-ended` | [wait-for-children-forgets-the-ended](bugs/order/wait-for-children-forgets-the-ended.md) |
 | `waits-add-up` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `war-namesake` | [war-namesake](bugs/agent/war-namesake.md) |
 | `wary-1` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
@@ -1828,6 +2122,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `wary-5` | [tentative-steps](decisions/tentative-steps.md) |
 | `wary-6` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-7` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |
+| `web-ignores-the-basis` | [web-ignores-the-basis](bugs/clients/web-ignores-the-basis.md) |
+| `web-is-ready-with-no-monitor` | [web-is-ready-with-no-monitor](bugs/clients/web-is-ready-with-no-monitor.md) |
+| `webhook-drops-a-failed-open-gap` | [webhook-drops-a-failed-open-gap](bugs/alerts/webhook-drops-a-failed-open-gap.md) |
+| `why-names-the-librarys-line` | [why-names-the-librarys-line](bugs/agent/why-names-the-librarys-line.md) |
 | `wire-1` | [wire-1-grpc-handler-throws](bugs/services/wire-1-grpc-handler-throws.md) |
 | `wire-2` | [wire-2-grpc-retry](bugs/services/wire-2-grpc-retry.md) |
 | `wire-3` | [wire-3-grpc-context-cancelled](bugs/services/wire-3-grpc-context-cancelled.md) |
