@@ -8,4 +8,7 @@
 
 **The fix** for that is in [A monitor's own lateness is nobody else's fault](../../decisions/own-lateness.md).
 
+**Figures,** from one run each on a busy machine. On 0.8.0, 33,291 messages a second were judged, and the backlog did not drain. With the fix, 406,530 were, and it drained 94 s after the burst, where the capacity would allow 60.
+The first run warmed up on two cores and the second on three, so the ratio is not exact. The burst itself had two in both.
+
 **Tests.** `PingsTest`, `LateSearchesTest`, `OwnLatenessTest`, and `lab/finds/run burst-goodput`.
