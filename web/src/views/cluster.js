@@ -68,7 +68,12 @@ function drawRules({ rules, off, neverRules }) {
       offBadge(off, "rule", name),
       ...counts.errors.map((error) => html("div", {}, badge("error", "bad"), error)),
       counts.inexact &&
-        html("div", {}, badge("inexact", "plain"), "Some time went uncounted, in a fault or at an edit"),
+        html(
+          "div",
+          {},
+          badge("inexact", "plain"),
+          "Some time went uncounted, in a fault or at an edit",
+        ),
       ...(neverRules.includes(name) ? [] : neverMatched).map((it) =>
         html("div", {}, badge("never matched", "plain"), html("code", {}, it)),
       ),
