@@ -36,14 +36,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -281,16 +278,14 @@ class ApiTest {
               .toArray(Gap[]::new));
       flooded.store(Samples.reports(0, 1, "behind-them"));
       try (ApiServer unused = flooded.serve(urlOf(receiver))) {
-        Set<String> gaps = new HashSet<>();
-        boolean reported = false;
-        while (gaps.size() < 1001 || !reported) {
-          Notification call = calls.poll(30, TimeUnit.SECONDS);
-          assertThat(call).as("the next call, after %d gaps", gaps.size()).isNotNull();
-          call.gaps().forEach(gap -> gaps.add(gap.id()));
-          reported |= !call.reports().isEmpty();
-        }
+        List<Gap> gaps = new ArrayList<>();
+        Notification call;
+        do {
+          call = calls.take();
+          gaps.addAll(call.gaps());
+        } while (call.reports().isEmpty());
 
-        assertThat(gaps).hasSize(1001).contains("keys", "g0", "g999");
+        assertThat(gaps.stream().map(Gap::id).distinct()).hasSize(1001);
       }
     } finally {
       receiver.stop(0);

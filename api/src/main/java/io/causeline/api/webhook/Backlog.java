@@ -123,7 +123,12 @@ final class Backlog {
     if (waiting.stream().noneMatch(Backlog::isGap)) {
       waiting.addAll(keepsFirst && !waiting.isEmpty() ? 1 : 0, nextGaps(nanos));
     }
-    return List.copyOf(waiting.subList(0, Math.min(limit, waiting.size())));
+    int count = waiting.size();
+    // Reports wait for the gaps that have been read, and go with the last of them.
+    while (!furtherGaps.isEmpty() && !isGap(waiting.get(count - 1))) {
+      count--;
+    }
+    return List.copyOf(waiting.subList(0, Math.min(limit, count)));
   }
 
   private List<News> nextGaps(long nanos) {
