@@ -190,21 +190,27 @@ class WebhookTest {
   }
 
   @Test
-  void aFloodOfGapsKeepsNoReportWaiting() {
+  void gapsThatKeepComingKeepNoReportWaiting() {
+    storeThreeCallsOfGaps("many-");
+    monitor.store(Samples.reports(65_000, 1, "beside-gaps"));
+    run(1);
+    storeThreeCallsOfGaps("more-");
+    run(2);
+    assertThat(ids()).containsExactly(Samples.id(65_000));
+
+    run(3);
+    assertThat(taken)
+        .extracting(it -> it.gaps().size())
+        .hasSize(6)
+        .containsOnly(Backlog.GAPS_PER_CALL);
+  }
+
+  private void storeThreeCallsOfGaps(String name) {
     monitor.store(
         List.of(),
         IntStream.range(0, 3 * Backlog.GAPS_PER_CALL)
-            .mapToObj(at -> Samples.gap("many-" + at, false, List.of("rule-" + at)))
+            .mapToObj(at -> Samples.gap(name + at, false, List.of(name + "rule-" + at)))
             .toArray(Gap[]::new));
-    monitor.store(Samples.reports(65_000, 1, "beside-gaps"));
-    run(1);
-    assertThat(ids()).containsExactly(Samples.id(65_000));
-
-    run(2);
-    assertThat(taken)
-        .extracting(it -> it.gaps().size())
-        .hasSize(3)
-        .containsOnly(Backlog.GAPS_PER_CALL);
   }
 
   @Test
