@@ -80,6 +80,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A fiber is a chain of callbacks (effects)](decisions/fibers-are-chains-of-callbacks.md)
 - [What the file cache costs](decisions/file-cache.md)
 - [Finding an actor gone](decisions/finding-an-actor-gone.md)
+- [The finds that had never run on 0.8.0](decisions/finds-that-never-ran.md)
 - [Costs that go by the clock](decisions/fixed-costs.md)
 - [A fleet's day in ten minutes](decisions/fleet-day.md)
 - [Floods of true violations](decisions/floods-of-true-violations.md)
@@ -209,6 +210,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
 - [Testing that an edit changes no alert](decisions/test-of-harmless-edits.md)
+- [What five testers tried, and what they left](decisions/testers-of-0.8.0.md)
 - [Testing the agent's kinds of bug](decisions/tests-of-the-agents-kinds.md)
 - [Which test broke a rule](decisions/tests-under-the-gate.md)
 - [The packages of the recorder and the agent](decisions/the-agents-packages.md)
@@ -1206,10 +1208,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `agent-19` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
 | `all-empty` | [all-empty-volume-not-mounted](bugs/recovery/all-empty-volume-not-mounted.md) |
-| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [every-find-monitors](decisions/every-find-monitors.md), [losses-with-no-fix](decisions/losses-with-no-fix.md), [what-cannot-be-known](decisions/what-cannot-be-known.md) |
+| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [losses-with-no-fix](decisions/losses-with-no-fix.md), [what-cannot-be-known](decisions/what-cannot-be-known.md) |
 | `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
-| `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `api-1` | [api-1-mute-passes-to-another-clause](bugs/alerts/api-1-mute-passes-to-another-clause.md) |
 | `api-2` | [accepted-set-did-not-compile](bugs/rules/accepted-set-did-not-compile.md) |
 | `api-3` | [api-3-story-after-a-layout-edit](bugs/rules/api-3-story-after-a-layout-edit.md) |
@@ -1262,15 +1264,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `bridge-5` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-6` | [bridge-6-complete-future](bugs/services/bridge-6-complete-future.md) |
 | `bridge-7` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
-| `bridge-8` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-8` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `bridge-9` | [bridge-9-streamed-response](bugs/services/bridge-9-streamed-response.md) |
 | `bridge-10` | [bridge-10-interceptor-read-the-batch](bugs/services/bridge-10-interceptor-read-the-batch.md) |
-| `bridge-11` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-11` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `bridge-12` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-13` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [every-find-application](decisions/every-find-application.md) |
 | `bridge-14` | [bridge-14-records-by-a-queue](bugs/services/bridge-14-records-by-a-queue.md) |
 | `bridge-15` | [bridge-15-linked-response](bugs/services/bridge-15-linked-response.md) |
-| `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `bridge-17` | [bridge-17-call-credentials](bugs/services/bridge-17-call-credentials.md) |
 | `bridge-18` | [bridge-18-repeated-batch](bugs/services/bridge-18-repeated-batch.md) |
 | `brogue-1` | [brogue-1-entity-factory-is-a-root](bugs/actors/brogue-1-entity-factory-is-a-root.md) |
@@ -1311,7 +1313,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `clients-4` | [clients-4-reports-that-never-paged](bugs/alerts/clients-4-reports-that-never-paged.md) |
 | `clients-5` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
-| `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [every-find-monitors](decisions/every-find-monitors.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
+| `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
 | `clients-7` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
 | `clients-8` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
 | `clients-9` | [clients-9-no-locale](bugs/clients/clients-9-no-locale.md) |
@@ -1403,13 +1405,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `first-match-forgets-the-dropped` | [first-match-forgets-the-dropped](bugs/actors/first-match-forgets-the-dropped.md) |
 | `fleet-churn` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [fleet-reopened-match-under-a-checked-gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-long-window` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [every-find-monitors](decisions/every-find-monitors.md), [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
-| `fleet-slow-link` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `fleet-slow-link` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `fleet-successor` | [every-find-monitors](decisions/every-find-monitors.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [every-find-monitors](decisions/every-find-monitors.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
+| `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
 | `forgotten-join-is-hidden` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md) |
 | `forgotten-join-with-a-send-is-hidden` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md) |
 | `full-log` | [full-log-drops-with-room-to-spare](bugs/overload/full-log-drops-with-room-to-spare.md), [a-full-log-drops](decisions/a-full-log-drops.md) |
@@ -1419,7 +1421,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `gale-3` | [gale-3-removed-member-undoes-verdicts](bugs/gaps/gale-3-removed-member-undoes-verdicts.md) |
 | `gale-4` | [gale-4-late-joiner-after-a-restart](bugs/gaps/gale-4-late-joiner-after-a-restart.md) |
 | `gaps-wait-behind-reports` | [gaps-wait-behind-reports](bugs/overload/gaps-wait-behind-reports.md), [webhook-gaps-wait-behind-reports](bugs/overload/webhook-gaps-wait-behind-reports.md) |
-| `gate-names-no-test` | [gate-passes-a-test-that-waited](bugs/gate/gate-passes-a-test-that-waited.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `gate-names-no-test` | [gate-passes-a-test-that-waited](bugs/gate/gate-passes-a-test-that-waited.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `gate-passes-a-test-that-waited` | [gate-passes-a-test-that-waited](bugs/gate/gate-passes-a-test-that-waited.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
@@ -1537,7 +1539,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-number` | [killed-containers](decisions/killed-containers.md) |
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
 | `killed-send` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [killed-containers](decisions/killed-containers.md) |
-| `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
 | `large-ledger-never-gets-room` | [large-ledger-never-gets-room](bugs/upgrades/large-ledger-never-gets-room.md) |
 | `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
@@ -1559,9 +1561,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `left-out-callback-changes-a-verdict` | [records-only-where-order-branches](decisions/records-only-where-order-branches.md) |
 | `left-too-high` | [left-too-high](bugs/gaps/left-too-high.md) |
 | `libs-1` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md) |
-| `libs-2` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md), [every-find-monitors](decisions/every-find-monitors.md) |
-| `libs-3` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md), [every-find-monitors](decisions/every-find-monitors.md) |
-| `libs-4` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `libs-2` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `libs-3` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `libs-4` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `libs-5` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
 | `libs-6` | [libs-6-no-election-without-a-name-server](bugs/ledger/libs-6-no-election-without-a-name-server.md) |
 | `libs-7` | [libs-7-witness-old-credentials](bugs/security/libs-7-witness-old-credentials.md) |
@@ -1569,7 +1571,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `libs-9` | [libs-9-witness-dead-watch](bugs/gaps/libs-9-witness-dead-watch.md) |
 | `libs-10` | [libs-10-torn-spool](bugs/agent/libs-10-torn-spool.md) |
 | `libs-11` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md) |
-| `libs-12` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `libs-12` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `live-trial-misses-a-new-sender` | [live-trial-misses-a-new-sender](bugs/rules/live-trial-misses-a-new-sender.md) |
 | `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
@@ -1647,7 +1649,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-47` | [noted-47-stack-overflow-stops-the-ring](bugs/agent/noted-47-stack-overflow-stops-the-ring.md) |
 | `noted-48` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-49` | [gaps-wait-for-a-replay](bugs/overload/gaps-wait-for-a-replay.md) |
-| `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md), [gaps-after-an-outage](decisions/gaps-after-an-outage.md) |
+| `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [gaps-after-an-outage](decisions/gaps-after-an-outage.md) |
 | `noted-51` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-52` | [gaps-wait-behind-reports](bugs/overload/gaps-wait-behind-reports.md) |
 | `noted-53` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
@@ -1676,18 +1678,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `old-clusters` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `old-guava` | [old-guava-weaving-breaks-a-library](bugs/agent/old-guava-weaving-breaks-a-library.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
-| `old-node-through-upgrade` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `old-node-through-upgrade` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `old-thread` | [old-thread-through](bugs/gaps/old-thread-through.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `old-webhook-keeps-needless-gaps` | [old-webhook-keeps-needless-gaps](bugs/alerts/old-webhook-keeps-needless-gaps.md) |
 | `old-zio-joins-its-children` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md) |
 | `one-short-log-costs-verdicts` | [one-short-log-costs-verdicts](bugs/overload/one-short-log-costs-verdicts.md) |
 | `one-thread` | [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
-| `one-thread-more` | [every-find-application](decisions/every-find-application.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `one-thread-more` | [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `one-thread-through` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `oneof-shows-a-hashed-member` | [oneof-shows-a-hashed-member](bugs/security/oneof-shows-a-hashed-member.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
-| `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `operator-3` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
 | `operator-4` | [operator-4-unheard-time](bugs/gaps/operator-4-unheard-time.md) |
 | `operator-5` | [operator-5-backup-at-a-new-address](bugs/recovery/operator-5-backup-at-a-new-address.md) |
@@ -1712,8 +1714,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `ordeal-4` | [ordeal-4-open-match-is-cleared](bugs/gaps/ordeal-4-open-match-is-cleared.md) |
 | `order-1` | [order-1-two-stores](bugs/stores/order-1-two-stores.md) |
 | `order-2` | [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
-| `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
-| `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md), [every-find-application](decisions/every-find-application.md) |
+| `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md), [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `order-42` | [witnesses-on-demand](decisions/witnesses-on-demand.md) |
 | `other-sets-edit-keeps-time-unchecked` | [other-sets-edit-keeps-time-unchecked](bugs/gaps/other-sets-edit-keeps-time-unchecked.md) |
 | `outside-1` | [outside-1-waits-for-a-send](bugs/services/outside-1-waits-for-a-send.md) |
@@ -1725,7 +1727,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `outside-7` | [outside-7-first-transaction](bugs/services/outside-7-first-transaction.md) |
 | `outside-8` | [outside-8-closed-loader](bugs/agent/outside-8-closed-loader.md) |
 | `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
-| `overdue-gap-waits-for-the-ledger` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `overdue-gap-waits-for-the-ledger` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `overflow-is-no-cause-of-the-end` | [overflow-is-no-cause-of-the-end](bugs/actors/overflow-is-no-cause-of-the-end.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
 | `page-2` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
@@ -1792,12 +1794,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-leads-to-no-deploy` | [links-from-the-pager](decisions/links-from-the-pager.md), [which-deploy-brought-it](decisions/which-deploy-brought-it.md) |
 | `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
 | `passivation-receives-a-stashed-command` | [passivation-receives-a-stashed-command](bugs/actors/passivation-receives-a-stashed-command.md) |
-| `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `pekko-2` | [pekko-2](decisions/pekko-2.md) |
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
-| `pipeline-with-no-join-is-unchecked` | [every-find-application](decisions/every-find-application.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
+| `pipeline-with-no-join-is-unchecked` | [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
 | `plugin-loses-the-writer` | [plugin-loses-the-writer](bugs/stores/plugin-loses-the-writer.md) |
 | `polled-future` | [polled-future](bugs/futures/polled-future.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
@@ -1881,14 +1883,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `rules-8` | [rules-8-wrong-kinds](bugs/actors/rules-8-wrong-kinds.md) |
 | `rules-9` | [rules-8-wrong-kinds](bugs/actors/rules-8-wrong-kinds.md) |
 | `rules-10` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
-| `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
+| `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
-| `runaway-key` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `runaway-leap` | [every-find-monitors](decisions/every-find-monitors.md), [runaway-work](decisions/runaway-work.md) |
-| `runaway-reading` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `runaway-key` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `runaway-leap` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [runaway-work](decisions/runaway-work.md) |
+| `runaway-reading` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `runaway-slice` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `runaway-stall` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `runaway-story` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `runaway-stall` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `runaway-story` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `scala-3` | [late-2-scala-3](bugs/agent/late-2-scala-3.md), [scala-3-queue-loses-its-past](bugs/agent/scala-3-queue-loses-its-past.md) |
 | `scheduler-of-one-thread-loses-its-order` | [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md) |
 | `scope-counts-other-services-steps` | [scope-counts-other-services-steps](bugs/rules/scope-counts-other-services-steps.md) |
@@ -1937,18 +1939,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `sequence-ignores-a-writer-with-no-agent` | [sequence-ignores-a-writer-with-no-agent](bugs/stores/sequence-ignores-a-writer-with-no-agent.md) |
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
-| `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `services-late-callback` | [housekeeping-made-suspects](bugs/order/housekeeping-made-suspects.md) |
 | `services-linked-grpc` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-linked-http` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `services-linked-jdk-http` | [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-linked-jdk-http` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `services-load` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [cold-monitors](decisions/cold-monitors.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-new-topic` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `services-no-acks` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [every-find-monitors](decisions/every-find-monitors.md) |
-| `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-no-acks` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `services-own-queue` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `services-replay` | [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `services-replay` | [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `services-stream` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-third-party` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-traced` | [every-find-monitors](decisions/every-find-monitors.md) |
@@ -2108,7 +2110,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `verdicts-4` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
 | `verdicts-5` | [verdicts-5-second-start](bugs/actors/verdicts-5-second-start.md) |
 | `verdicts-6` | [verdicts-5-second-start](bugs/actors/verdicts-5-second-start.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
-| `verdicts-7` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
+| `verdicts-7` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `verdicts-8` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-9` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-10` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
