@@ -9,7 +9,7 @@
 | Marked open, but passed | services-overlapping. One run does not show a fix, so it stays open |
 | Fails, against its mark | pause-is-one-row left keys unchecked, and has passed since on newer code. In overdue-gap-waits-for-the-ledger, the command showed the gap after 11.4 s, and the other four ways within 9.4 s |
 
-Crowded cores may explain those two failures. Neither was repeated on 0.8.0 with free cores.
+Crowded cores may explain those two failures. The second, too, passes on newer code with free cores. Neither was repeated on 0.8.0 with free cores.
 
 ## Not run
 
