@@ -1075,6 +1075,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [One old recovery left a concurrency rule unchecked for good (strain-5)](bugs/stores/strain-5-old-journal-doubts-races.md)
 - [A monitor that was away blamed a JVM that did not exist (tally-1)](bugs/stores/tally-1-late-writes-missed.md)
 - [tide-4: an exit passed for clean while a stored write had no answer](bugs/stores/tide-4-write-at-an-exit.md)
+- [A timer that is set after a write may lose its cause (timer-after-a-persist-loses-its-cause)](bugs/stores/timer-after-a-persist-loses-its-cause.md)
 - [A writer with no agent was missed where the archives did not answer](bugs/stores/unanswered-question-hides-a-writer.md)
 - [`unless` ignored a writer with no agent](bugs/stores/unless-ignores-a-writer-with-no-agent.md)
 
@@ -2040,6 +2041,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `tide-3` | [tide-3-gone-after-a-restart](bugs/actors/tide-3-gone-after-a-restart.md) |
 | `tide-4` | [tide-4-write-at-an-exit](bugs/stores/tide-4-write-at-an-exit.md) |
 | `tide-5` | [tide-5-older-version-of-a-gap](bugs/alerts/tide-5-older-version-of-a-gap.md) |
+| `timer-after-a-persist-loses-its-cause` | [timer-after-a-persist-loses-its-cause](bugs/stores/timer-after-a-persist-loses-its-cause.md) |
 | `tools-1` | [tools-1-backup-beside-survivors](bugs/recovery/tools-1-backup-beside-survivors.md) |
 | `tools-2` | [tools-2-many-switches](bugs/rules/tools-2-many-switches.md) |
 | `tools-3` | [tools-3-lost-voters-dismissed](bugs/recovery/tools-3-lost-voters-dismissed.md) |
