@@ -19,11 +19,10 @@ That send is itself only made if the child is quick, so it is now left out, as i
 An answer that is back before ZIO has suspended the fiber is read at once. That counts as interruptible too, if ZIO is the reader: without it, the find still missed one flow in 40.
 `fromCompletionStage` makes that read where it cannot be interrupted, so a stage that is complete before it is asked for stays ordered.
 
-A finalizer that sends still orders the answers before it, and so does an explicit `interrupt`. ZIO 2.0's parents join even the children that have ended, so there the race stays hidden, as it always was. That is open: old-zio-joins-its-children.
+A finalizer that sends still orders the answers before it, and so does an explicit `interrupt`. [ZIO 2.0's parents](old-zio-joins-its-children.md), [a very quick scoped child](quick-child-of-a-scope-is-joined.md) and [cats-effect](cancelling-supervisor-joins-the-ended.md) were mended later.
 
-**cats-effect is unchanged.** The tester's fifth flow used `IO.fromFuture` under `Supervisor(await = false)`. That wait cannot be cancelled, so the supervisor's end does wait for the answer.
-The find now has that flow with a quick and a slow answer, and both must hold. A cancelable wait there is still ordered if it happens to end first, as it is under `background`. That is open, and 0.8.0 reported it: cancelling-supervisor-joins-the-ended.
-To undo the join would bring back a false report for each finalizer of a fiber that ends early. The mend is `Deeds` for cats-effect, which was not begun.
+The tester's fifth flow used `IO.fromFuture` under `Supervisor(await = false)`. That wait cannot be cancelled, so the supervisor's end does wait for the answer.
+The find now has that flow with a quick and a slow answer, and both must hold.
 
 **Tests.** `zio-forgottenJoin-*` in `LibrariesIT.waitsAreNeverRaces`; `lab/finds/run forgotten-join-is-hidden forgotten-join-with-a-send-is-hidden`.
 

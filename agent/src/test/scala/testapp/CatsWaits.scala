@@ -72,6 +72,20 @@ final class CatsWaits(shared: Shared) extends FiberWaits[IO[Any]](shared, "cats"
 
   override def playAll(): Unit = {
     super.playAll()
+    val ends = List[(String, (F, F) => F)](
+      "supervisor" -> ((child, meanwhile) => Supervisor[IO](await = false).use(it => all(it.supervise(child), meanwhile))),
+      "failedSupervisor" -> ((child, meanwhile) =>
+        Supervisor[IO](await = true).use(it => all(it.supervise(child), meanwhile, IO.raiseError(new IllegalStateException))).attempt),
+      "background" -> ((child, meanwhile) => child.background.use(_ => meanwhile)),
+      "cancel" -> ((child, meanwhile) => child.start.flatMap(fiber => all(meanwhile, IO.defer(fiber.cancel)))))
+    val promises = List[(String, () => (F, F))](
+      "deferred" -> { () => val it = Deferred.unsafe[IO, Int]; (it.get, it.complete(1)) },
+      "future" -> { () => val it = scala.concurrent.Promise[Int](); (IO.fromFutureCancelable(IO((it.future, IO.unit))), IO(it.success(1))) })
+    val joins = List[(String, (F, F) => F)](
+      "awaitingSupervisor" -> ((child, meanwhile) => Supervisor[IO](await = true).use(it => all(it.supervise(child), meanwhile))),
+      "joinedBackground" -> ((child, meanwhile) => child.background.use(all(meanwhile, _))),
+      "cancelAndJoin" -> ((child, meanwhile) => child.start.flatMap(fiber => all(meanwhile, fiber.cancel, IO.defer(fiber.join)))))
+    for ((name, end) <- ends ++ joins; (kind, promise) <- promises) forgetJoin(s"$name-$kind", end, promise, joins.exists(_._1 == name))
     shared.play("cats-cancelThatIsNeverRun") {
       val heard = new Marks(shared)
       val child = shared.step(IO(heard.add()).start.unsafeRunSync())

@@ -40,6 +40,26 @@ abstract class FiberWaits[F](shared: Shared, library: String) {
     if (used.forall(_.isFollowed)) Claims.hasKnownPast(after, true)
   }
 
+  /**
+   * An end that would interrupt a child that is still waiting, unless it cannot be interrupted. Here the child has ended before.
+   *
+   * @param end starts the child, runs the other effect, and then ends
+   * @param promise makes an effect that waits, and one that ends that wait
+   * @param joins whether the end joins the child after all
+   */
+  protected def forgetJoin(name: String, end: (F, F) => F, promise: () => (F, F), joins: Boolean = false): Unit =
+    for (isSure <- List(false, true)) shared.play(s"$library-forgottenJoin-$name-$isSure") {
+      val (heard, ended) = (new Marks(shared), new Semaphore(0))
+      val (answer, give) = promise()
+      val await = all(blocking(heard.add()), answer, blocking(shared.mark()), blocking(ended.release()))
+      shared.step(launch(all(end(if (isSure) uncancelable(await) else await, all(blocking(ended.acquire()), sleep(200))), blocking(heard.add()))))
+      val asked = heard.next()
+      val answered = shared.step { val note = shared.mark(); launch(give); note }
+      val after = heard.next()
+      Claims.before(asked, after)
+      if (isSure || joins) Claims.before(answered, after) else Claims.notBefore(answered, after)
+    }
+
   def playAll(): Unit = {
     val leaf = blocking(leaves.add())
     for (way <- ways; (timing, delays, waiters) <- List(("early", List(0, 0), 20), ("late", List(10, 20), 0), ("between", List(0, 30), 15)))

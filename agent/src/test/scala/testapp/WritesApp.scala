@@ -8,9 +8,13 @@ import org.apache.pekko.persistence.PersistentActor
 import org.apache.pekko.persistence.typed.PersistenceId
 import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
 import org.apache.pekko.persistence.typed.state.{scaladsl => state}
-import scala.concurrent.Promise
+import scala.concurrent.duration._
+import scala.concurrent.{Await, Future, Promise}
 
-/** Each scene persists the notes `SCENE/a` and `SCENE/b`, or only the first, and sends `SCENE/end`. */
+/**
+ * Each scene persists the notes `SCENE/a` and `SCENE/b`, or only the first, and sends `SCENE/end`. A scene's name may end in a way by which
+ * its callback leads to that send, with no record of its own.
+ */
 object WritesApp {
   private val ended = new Semaphore(0)
   private val snapshots = java.nio.file.Files.createTempDirectory(java.nio.file.Path.of("target"), "snapshots")
@@ -19,6 +23,7 @@ object WritesApp {
     pekko.persistence.snapshot-store.plugin = "pekko.persistence.snapshot-store.local"
     pekko.persistence.snapshot-store.local.dir = "$snapshots""""))
   private lazy val sink = system.actorOf(Props(new Sink))
+  private lazy val porter = system.actorOf(Props(new Porter))
 
   private class Sink extends Actor {
     def receive: Receive = { case _ => ended.release() }
@@ -26,18 +31,37 @@ object WritesApp {
 
   private def note(scene: String, part: String) = Asker.note(s"$scene/$part")
 
-  private def end(scene: String): Unit = sink ! note(scene, "end")
+  private class Porter extends Actor {
+    def receive: Receive = { case scene: String => sink ! note(scene, "end") }
+  }
+
+  private def end(scene: String): Unit = {
+    def send() = sink ! note(scene, "end")
+    scene.split('-').last match {
+      case "message" => porter ! scene
+      case "timer" => system.scheduler.scheduleOnce(1.milli)(send())(system.dispatcher)
+      case "future" => Future.unit.foreach(_ => send())(system.dispatcher)
+      case "wait" => Await.result(Future(())(system.dispatcher), 1.minute); porter ! scene
+      case _ => send()
+    }
+  }
 
   private def await(): Unit = require(ended.tryAcquire(60, TimeUnit.SECONDS))
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
-    def play(scene: String, behavior: Behavior[AnyRef]): Unit = { system.spawn(behavior, scene) ! "go"; await() }
-    play("typed", sourced("typed", List(note("typed", "a"))))
-    play("all", sourced("all", List(note("all", "a"), note("all", "b"))))
-    play("snapshot", sourced("snapshot", List(note("snapshot", "a"))).snapshotWhen((_, _, _) => true))
-    play("state", state.DurableStateBehavior[AnyRef, AnyRef](
-      PersistenceId.ofUniqueId("state"), "", (_, _) => state.Effect.persist[AnyRef](note("state", "a")).thenRun(_ => end("state"))))
-    for (scene <- List("classic", "deferred", "first", "second")) { system.actorOf(Props(new Classic(scene)), scene) ! scene; await() }
+    val started = (sink, porter)
+    for (way <- List("", "-message", "-timer", "-future", "-wait")) {
+      def play(name: String)(behavior: String => Behavior[AnyRef]): Unit = { system.spawn(behavior(name + way), name + way) ! "go"; await() }
+      play("typed")(it => sourced(it, List(note(it, "a"))))
+      play("all")(it => sourced(it, List(note(it, "a"), note(it, "b"))))
+      play("snapshot")(it => sourced(it, List(note(it, "a"))).snapshotWhen((_, _, _) => true))
+      play("state")(it => state.DurableStateBehavior[AnyRef, AnyRef](
+        PersistenceId.ofUniqueId(it), "", (_, _) => state.Effect.persist[AnyRef](note(it, "a")).thenRun(_ => end(it))))
+      for (scene <- List("classic", "async", "deferred", "first", "second", "unnamed")) {
+        system.actorOf(Props(new Classic(scene + way)), scene + way) ! scene
+        await()
+      }
+    }
     askDuringWrite()
     stopBeforeDeferred()
   }
@@ -49,14 +73,19 @@ object WritesApp {
     def receiveRecover: Receive = { case _ => }
     def receiveCommand: Receive = {
       case "classic" =>
-        persist(note("classic", "b"))(_ => ())
-        persist(note("classic", "a"))(_ => end("classic"))
+        persist(note(persistenceId, "b"))(_ => ())
+        persist(note(persistenceId, "a"))(_ => end(persistenceId))
+      case "async" =>
+        persistAsync(note(persistenceId, "a"))(_ => end(persistenceId))
+        persistAsync(note(persistenceId, "b"))(_ => ())
+      case "unnamed" =>
+        persistAll(List("event", note(persistenceId, "b")))(event => if (event == "event") end(persistenceId))
       case scene @ ("first" | "second") =>
         val both = List(note(persistenceId, "a"), note(persistenceId, "b"))
         persistAll(both)(event => if (event == both(if (scene == "first") 0 else 1)) end(persistenceId))
       case "deferred" =>
-        persist(note("deferred", "b"))(_ => ())
-        defer("")(_ => end("deferred"))
+        persist(note(persistenceId, "b"))(_ => ())
+        defer("")(_ => end(persistenceId))
       case gate: Promise[_] =>
         persistAsync(gate.future)(_ => ())
         deferAsync(note("left", "a"))(_ => ())

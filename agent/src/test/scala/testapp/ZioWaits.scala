@@ -83,17 +83,33 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
       "parent" -> ((child, meanwhile) => all(child.fork, meanwhile).fork.flatMap(_.join)),
       "grandparent" -> ((child, meanwhile) => all(all(child.fork, meanwhile).fork, sleep(60)).fork.flatMap(_.join)),
       "scope" -> ((child, meanwhile) => Scope.make.flatMap(scope => all(child.forkIn(scope), meanwhile, scope.close(Exit.unit)))))
-    for ((name, end) <- ends; isSure <- List(false, true)) shared.play(s"zio-forgottenJoin-$name-$isSure") {
-      val (heard, ended) = (new Marks(shared), new java.util.concurrent.Semaphore(0))
+    def promise() = {
       val answer = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(Promise.make[Nothing, Int]).getOrThrow())
-      val await = all(ZIO.attempt(heard.add()), answer.await, ZIO.attempt(shared.mark()), ZIO.attempt(ended.release()))
-      val child = (if (isSure) await.uninterruptible else await).ensuring(ZIO.unit)
-      shared.step(launch(all(end(child, all(blocking(ended.acquire()), sleep(30))), blocking(heard.add()))))
-      val asked = heard.next()
-      val answered = shared.step { val note = shared.mark(); launch(answer.succeed(1)); note }
-      val after = heard.next()
-      Claims.before(asked, after)
-      if (isSure) Claims.before(answered, after) else Claims.notBefore(answered, after)
+      (answer.await, answer.succeed(1))
+    }
+    for ((name, end) <- ends) forgetJoin(name, (child, meanwhile) => end(child.ensuring(ZIO.unit), meanwhile), () => promise())
+    for ((name, make) <- List("sequential" -> Scope.make, "parallel" -> Scope.parallel); joins <- List(false, true))
+      shared.play(s"zio-forgottenJoin-quickChild-$name-$joins") {
+        val heard = new Marks(shared)
+        val (answer, give) = promise()
+        val answered = shared.step { val note = shared.mark(); Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(give)); note }
+        val note = ZIO.attempt(heard.add())
+        // On its parent's thread, the child ends before the fork returns.
+        def fork(scope: Scope) = all(note, answer).forkIn(scope).onExecutor(Executor.fromJavaExecutor(_.run()))
+        shared.step(launch(make.flatMap(scope => fork(scope).flatMap(child => all(note, child.join.when(joins), scope.close(Exit.unit), note)))))
+        val (childs, forked, closed) = (heard.next(), heard.next(), heard.next())
+        Claims.notBefore(childs, forked)
+        Claims.before(childs, closed)
+        if (joins) Claims.before(answered, closed) else Claims.notBefore(answered, closed)
+      }
+    shared.play("zio-finalizerOfAClosedScope") {
+      val heard = new Marks(shared)
+      val scope = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(Scope.make).getOrThrow())
+      val closed = new java.util.concurrent.Semaphore(0)
+      shared.step(launch(all(blocking(heard.add()), scope.close(Exit.unit), blocking(closed.release()))))
+      closed.acquire()
+      shared.step(launch(scope.addFinalizer(ZIO.succeed(heard.add()))))
+      Claims.before(heard.next(), heard.next())
     }
     val quickWaits = List[(String, Boolean, CompletableFuture[Int] => F)](
       ("future", false, { answer => val read = shared.step(scala.concurrent.Promise[Int]().success(answer.get()).future); ZIO.fromFuture(_ => read) }),

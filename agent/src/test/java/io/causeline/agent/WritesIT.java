@@ -39,13 +39,18 @@ class WritesIT {
     "snapshot,a",
     "state,a",
     "classic,a",
+    "async,a",
+    "unnamed,''",
     "deferred,''",
     "first,a",
     "second,b"
   })
   void aWriteCausesWhatItsOwnCallbackSends(String scene, String events) {
-    assertThat(String.join(" ", writesCausing(find(RecordKind.SEND, scene + "/end"))))
-        .isEqualTo(events);
+    for (String way : List.of("", "-message", "-timer", "-future", "-wait")) {
+      assertThat(String.join(" ", writesCausing(find(RecordKind.SEND, scene + way + "/end"))))
+          .as(scene + way)
+          .isEqualTo(events);
+    }
   }
 
   @Test
@@ -75,8 +80,13 @@ class WritesIT {
 
   private static Set<String> writesCausing(Entry effect) {
     Set<String> found = new TreeSet<>();
-    boolean joins = effect.kind() == RecordKind.JOIN;
-    for (long id : joins ? List.of(effect.cause(), effect.previous()) : List.of(effect.cause())) {
+    List<Long> causes =
+        switch (effect.kind()) {
+          case JOIN -> List.of(effect.cause(), effect.previous());
+          case WAIT -> List.of(effect.previous());
+          default -> List.of(effect.cause());
+        };
+    for (long id : causes) {
       if (id > 0) {
         Entry cause = records.withId(id);
         if (cause.shape() != null && cause.shape().standsFor() == EventKind.PERSIST) {

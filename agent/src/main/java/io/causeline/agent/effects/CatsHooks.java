@@ -8,6 +8,8 @@ import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.SetUp;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -29,6 +31,14 @@ public final class CatsHooks {
   private static final String LATCH = STD + "CountDownLatch$ConcurrentCountDownLatch";
   private static final String LISTING = "ConcurrentHashMap.values";
   private static final String SUPERVISED = STD + "Supervisor$$anon$4";
+
+  /** How many uncancelable regions a fiber is in. */
+  private static final String MASKS = "masks";
+
+  private static final ClassFacts<StoredField> MASKS_FIELDS = Reflect.fieldNamed(MASKS);
+
+  /** The getter of an {@code IO.Pure} would count as a read. */
+  private static final ClassFacts<StoredField> VALUES = Reflect.fieldNamed("value");
 
   /** By the queue on which a thread waits in {@code unsafeRunSync}. */
   private static final IdentityTable<Completion> AWAITED = new IdentityTable<>();
@@ -53,8 +63,9 @@ public final class CatsHooks {
   @Hook(in = FIBER, method = Hook.CONSTRUCTOR)
   public static final class MakeIoFiber {
     @OnMethodExit
-    public static void exit(@This Holder fiber) {
-      Fiber.make(fiber, null);
+    public static void exit(@This Holder fiber, @FieldValue(MASKS) int mustBeThere) {
+      StoredField masks = MASKS_FIELDS.get(fiber.getClass());
+      Fiber.make(fiber, new Deeds(() -> masks.wholeIn(fiber) == 0));
     }
   }
 
@@ -180,21 +191,30 @@ public final class CatsHooks {
 
   /**
    * For a fiber that has ended, it returns the constant {@code IO.unit}. An equal effect takes its
-   * place, so that whoever runs that comes after the fiber, and not whoever has asked for it.
+   * place, so that whoever runs that comes after the fiber's deeds, and not whoever has asked for it.
    */
   @Hook(in = FIBER, method = "cancel")
   public static final class CancelEnded {
     @OnMethodExit(replacesResult = true)
     public static @Nullable Object exit(@This Holder fiber, @Return Object effect)
         throws ReflectiveOperationException {
-      Completion end = Fiber.of(fiber).end;
-      if (end == null || !(effect instanceof Holder)) {
+      if (!(effect instanceof Holder)) {
         return null;
       }
-      Object unit = Reflect.call(effect, "value");
-      Holder own = (Holder) effect.getClass().getConstructor(Object.class).newInstance(unit);
-      own.causelineHold(end);
+      Object value = VALUES.get(effect.getClass()).in(effect);
+      Holder own = (Holder) effect.getClass().getConstructor(Object.class).newInstance(value);
+      own.causelineHold(Fiber.of(fiber).deeds.saved());
       return own;
+    }
+  }
+
+  /** If it was asked for earlier, that effect joins the fiber, and drops the outcome. */
+  @Hook(in = FIBER, method = {"*", "!join"}, at = "IOFiber.join")
+  public static final class JoinCancelled {
+    @OnMethodExit(replacesResult = true)
+    public static @Nullable Object exit(@Argument(0) Holder fiber, @Return Object effect)
+        throws ReflectiveOperationException {
+      return CancelEnded.exit(fiber, effect);
     }
   }
 
@@ -350,6 +370,21 @@ public final class CatsHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object fibers) {
       Group.of(fibers).leave();
+      Group.of(fibers).whenCancelled().leaveDeeds();
+    }
+  }
+
+  /** The end asks for one of these effects just before it runs that. */
+  @Hook(
+      in = SUPERVISED,
+      method = {"joinAll", "cancelAll"})
+  public static final class EndSupervisor {
+    @OnMethodEnter
+    public static void enter(@MethodName String method) {
+      Fiber fiber = Fiber.running();
+      if (fiber != null) {
+        fiber.cancelsSupervised = method.equals("cancelAll");
+      }
     }
   }
 
@@ -357,7 +392,10 @@ public final class CatsHooks {
   public static class ListSupervised {
     @OnMethodExit
     public static void exit(@Argument(0) Object fibers) {
-      Group.of(fibers).joinBeforeNextRecord();
+      Fiber fiber = Fiber.running();
+      Group group = Group.of(fibers);
+      (fiber != null && fiber.cancelsSupervised ? group.whenCancelled() : group)
+          .joinBeforeNextRecord();
     }
   }
 

@@ -7,28 +7,25 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import java.util.function.IntSupplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a ZIO fiber's past that a parent's or a scope's end is sure to follow. Such an end
- * interrupts the fiber. So a wait that can be interrupted is left out, and so is what the fiber
+ * The part of a fiber's past that the end of its parent, scope or supervisor is sure to follow. Such
+ * an end interrupts the fiber. So a wait that can be interrupted is left out, and so is what the fiber
  * does only if that wait has ended by itself.
  */
 final class Deeds implements Continuation.Witness {
-  /** The bit of a fiber's flags that says that it can be interrupted. */
-  private static final int INTERRUPTIBLE = 1;
-
   /** Who records the next wait. */
   enum Waiter {
-    /** The application's code, or ZIO's, which reads a future that is complete already. */
+    /** The application's code, or the library's, which reads a future that is complete already. */
     ANYBODY,
     FIBER,
     /** An end of its own takes the deeds of its members. */
     GROUP
   }
 
-  private final IntSupplier flags;
+  private final BooleanSupplier isInterruptible;
   private volatile @Nullable Completion past;
 
   /** Whether the fiber's past as it is now has yet to take the place of that. */
@@ -40,8 +37,8 @@ final class Deeds implements Continuation.Witness {
   private Waiter waiter = Waiter.ANYBODY;
 
   /** A new fiber has its maker's, since it may end a scope in that one's place. */
-  Deeds(IntSupplier flags) {
-    this.flags = flags;
+  Deeds(BooleanSupplier isInterruptible) {
+    this.isInterruptible = isInterruptible;
     Deeds makers = in(Frames.current().top());
     past = makers == null ? null : makers.soFar();
   }
@@ -53,14 +50,14 @@ final class Deeds implements Continuation.Witness {
 
   @Override
   public void beforeAct() {
-    isDue |= !hasWaited || !isInterruptible();
+    isDue |= !hasWaited || !isInterruptible.getAsBoolean();
   }
 
   @Override
   public void beforeWait() {
     if (waiter == Waiter.GROUP) {
       return;
-    } else if (isInterruptible() && (waiter == Waiter.FIBER || isZioReading())) {
+    } else if (isInterruptible.getAsBoolean() && (waiter == Waiter.FIBER || isLibraryReading())) {
       var unused = soFar();
       hasWaited = true;
     } else {
@@ -68,14 +65,17 @@ final class Deeds implements Continuation.Witness {
     }
   }
 
-  private boolean isInterruptible() {
-    return (flags.getAsInt() & INTERRUPTIBLE) != 0;
+  /** Notes that a new run has begun with a wait's result. */
+  void afterWait() {
+    boolean mayHaveBeenCut = isInterruptible.getAsBoolean();
+    hasWaited |= mayHaveBeenCut;
+    isDue |= !mayHaveBeenCut;
   }
 
   /** The application's own blocking call cannot be interrupted. */
-  private static boolean isZioReading() {
+  private static boolean isLibraryReading() {
     return Callers.first(
-            type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio."))
+            type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio.") || type.getName().startsWith("cats."))
         .filter(type -> Whose.of(type) == Whose.LISTED)
         .isPresent();
   }

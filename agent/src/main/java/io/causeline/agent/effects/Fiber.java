@@ -39,8 +39,19 @@ public final class Fiber {
   /** Whether it is about to wait for a count, whose last member alone will wake it. */
   volatile boolean awaitsCount;
 
-  /** Null unless it is ZIO's. */
-  final @Nullable Deeds deeds;
+  final Deeds deeds;
+
+  /** Whether it is ending a supervisor that cancels its fibers, and does not wait for them. */
+  boolean cancelsSupervised;
+
+  /** Whether its own work is over, and it only interrupts its children. */
+  boolean isEnding;
+
+  /** The scope that it has last changed, unless it has closed that. */
+  @Nullable Group lastScope;
+
+  /** A child whose end it is waiting for only by an accident of timing. */
+  @Nullable Fiber quickChild;
 
   /** Its own children, if it has had any. It cannot end before they have. */
   private @Nullable Group children;
@@ -57,6 +68,9 @@ public final class Fiber {
     /** Sets the next run up. That can begin on another thread before this one has returned. */
     private volatile @Nullable SetUp soFar;
 
+    /** Whether the next run may have begun, so that this one must leave the deeds alone. */
+    private boolean hasLetGo;
+
     private Run(Fiber fiber, @Nullable Run outer, Frame frame) {
       this.fiber = fiber;
       this.outer = outer;
@@ -64,12 +78,12 @@ public final class Fiber {
     }
   }
 
-  private Fiber(@Nullable Deeds deeds) {
+  private Fiber(Deeds deeds) {
     this.deeds = deeds;
   }
 
   /** Notes a new fiber, which is a task of the running code. */
-  static void make(Holder fiber, @Nullable Deeds deeds) {
+  static void make(Holder fiber, Deeds deeds) {
     fiber.causelineHold(new Fiber(deeds));
   }
 
@@ -104,6 +118,9 @@ public final class Fiber {
     }
     Frame frame = Continuation.begin(setUp == null ? SetUp.unknown() : setUp, woken, null, null);
     frame.continuation.witness = deeds;
+    if (woken != null && (setUp == null || !setUp.includesAll(woken))) {
+      deeds.afterWait();
+    }
     Run run = new Run(this, RUNNING.get(), frame);
     latest = run;
     RUNNING.set(run);
@@ -127,7 +144,7 @@ public final class Fiber {
     Group own = children == null ? new Group() : children;
     children = own;
     child.siblings = own;
-    if (child.end != null && child.deeds != null) {
+    if (child.end != null) {
       own.add(child, child.deeds.saved());
     }
   }
@@ -138,13 +155,18 @@ public final class Fiber {
       children.join();
       children = null;
     }
-    Completion done = deeds == null ? null : deeds.soFar();
+    Completion done = deeds.soFar();
     end = Results.ownPast();
     Group others = siblings;
     if (others != null) {
       siblings = null;
       others.add(this, done);
     }
+  }
+
+  /** Whether it takes only another's deeds, which a {@link Group} has, when it finds that ended. */
+  boolean overlooks(Fiber ended) {
+    return isEnding || quickChild == ended;
   }
 
   /** Notes that the running fiber has got a result without having been suspended. */
@@ -168,14 +190,16 @@ public final class Fiber {
     Run run = RUNNING.get();
     boolean isHere = run != null && run.fiber == this;
     if (run != null && isHere) {
+      run.hasLetGo = false;
       save(run);
+      run.hasLetGo = true;
     }
     return isHere;
   }
 
   private static void save(Run run) {
     if (Frames.current().top() == run.frame) {
-      if (run.fiber.deeds != null) {
+      if (!run.hasLetGo) {
         var unused = run.fiber.deeds.soFar();
       }
       run.soFar = SetUp.callback();
@@ -200,9 +224,7 @@ public final class Fiber {
       return;
     }
     Deeds deeds = run.fiber.deeds;
-    if (deeds != null) {
-      Deeds.waitAs(Deeds.Waiter.FIBER, frame, deeds::beforeWait);
-    }
+    Deeds.waitAs(Deeds.Waiter.FIBER, frame, deeds::beforeWait);
     Completion past = isInSequence ? frame.pastSoFar() : null;
     Continuation.end(frame);
     run.frame = Continuation.begin(giver);

@@ -24,12 +24,39 @@ final class Group {
   /** The only fiber that has left anything here, or {@link #SEVERAL}. */
   private final AtomicReference<@Nullable Object> leaver = new AtomicReference<>();
 
+  /** The fiber that has first tried to close it, if it is a scope's. */
+  private final AtomicReference<@Nullable Fiber> closer = new AtomicReference<>();
+
   static Group of(Object members) {
     Group known = BY_MEMBERS.get(members);
     return known != null
         ? known
         : Objects.requireNonNull(
             BY_MEMBERS.update(members, old -> old == null ? new Group() : old));
+  }
+
+  /** The same members for an end that cancels them, where another would wait for them. */
+  Group whenCancelled() {
+    return of(ended);
+  }
+
+  /** Notes that the running code changes this scope, or closes it. */
+  void touch(boolean closes) {
+    Fiber fiber = Fiber.running();
+    if (fiber != null) {
+      fiber.lastScope = closes ? null : this;
+    }
+    if (closes) {
+      closer.compareAndSet(null, fiber);
+    }
+  }
+
+  boolean isClosed() {
+    return closer.get() != null;
+  }
+
+  boolean isClosedBy(Fiber fiber) {
+    return closer.get() == fiber;
   }
 
   /** Puts whoever waits for the group after the running code. */
@@ -71,5 +98,10 @@ final class Group {
     if (frame.isRecorded()) {
       frame.beforeNextRecord(this::join);
     }
+  }
+
+  /** Takes back such a join, which the running code has just put off. */
+  static void cancelJoin() {
+    var unused = Frames.current().top().swapDeferred(null);
   }
 }

@@ -13,6 +13,8 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.fields.StoredField;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +31,10 @@ public final class ZioHooks {
 
   private static final String FLAGS = "_runtimeFlags";
 
-  private static final ClassFacts<StoredField> FLAGS_FIELDS =
-      ClassFacts.from(
-          type ->
-              Reflect.instanceFields(type).stream()
-                  .filter(field -> field.getName().equals(FLAGS) && field.trySetAccessible())
-                  .map(StoredField::new)
-                  .findFirst()
-                  .orElseThrow());
+  /** The bit of those flags that says that the fiber can be interrupted. */
+  private static final int INTERRUPTIBLE = 1;
+
+  private static final ClassFacts<StoredField> FLAGS_FIELDS = Reflect.fieldNamed(FLAGS);
 
   private ZioHooks() {}
 
@@ -45,7 +43,7 @@ public final class ZioHooks {
     @OnMethodExit
     public static void exit(@This Holder fiber, @FieldValue(FLAGS) int mustBeThere) {
       StoredField flags = FLAGS_FIELDS.get(fiber.getClass());
-      Fiber.make(fiber, new Deeds(() -> (int) flags.wholeIn(fiber)));
+      Fiber.make(fiber, new Deeds(() -> (flags.wholeIn(fiber) & INTERRUPTIBLE) != 0));
     }
   }
 
@@ -76,8 +74,11 @@ public final class ZioHooks {
       method = {"Resume#effect", "Signal#cause", "Done#value"})
   public static final class ReadResult {
     @OnMethodEnter
-    public static void enter(@This Holder result) {
-      Results.takeFrom(result);
+    public static void enter(@This Holder result, @MethodName String method) {
+      Fiber fiber = Fiber.running();
+      if (fiber == null || fiber.quickChild == null || !method.equals("effect")) {
+        Results.takeFrom(result);
+      }
     }
   }
 
@@ -101,14 +102,60 @@ public final class ZioHooks {
     }
   }
 
+  @Hook(in = FIBER, method = "addChild")
+  public static final class AdoptChild extends AdoptChildren {}
+
   /** A parent asks this of each new child, and of itself. */
-  @Hook(in = FIBER, method = "addChild*", at = "isAlive")
-  public static final class AdoptChild {
+  @Hook(in = FIBER, method = "addChildren?", at = "isAlive")
+  public static class AdoptChildren {
     @OnMethodEnter
     public static void enter(@Argument(0) Object child, @This Holder parent) {
       if (child != parent && child instanceof Holder held) {
         Fiber.of(parent).adopt(Fiber.of(held));
       }
+    }
+  }
+
+  /** Before 2.1, it waits even for the children that have ended. */
+  @Hook(in = FIBER, method = "interruptAllChildren")
+  public static final class EndChildren {
+    @OnMethodEnter
+    public static void enter(@This Holder parent) {
+      Fiber.of(parent).isEnding = true;
+    }
+  }
+
+  /**
+   * This is the finalizer that {@code forkIn} adds to its child's own scope. If the child has closed
+   * that already, the forker runs it at once, and waits as it would not have for a slower child.
+   */
+  @Hook(
+      in = "zio.ZIO",
+      method = "$anonfun$forkIn$*|interrupt$*$$anonfun*",
+      at = "Runtime.interrupt|Runtime.interruptAs")
+  public static final class InterruptScoped {
+    @OnMethodExit(replacesResult = true)
+    public static @Nullable Object exit(@Argument(0) Holder held, @Return Object interrupt)
+        throws ReflectiveOperationException {
+      Fiber forker = Fiber.running();
+      Fiber child = Fiber.of(held);
+      if (forker == null || forker.lastScope == null || !forker.lastScope.isClosedBy(child)) {
+        return null;
+      }
+      Class<?> function = Loaders.classBeside(held.getClass(), "scala.Function1");
+      InvocationHandler goOn =
+          (proxy, method, arguments) -> {
+            forker.quickChild = null;
+            return arguments[0];
+          };
+      Object last = Proxy.newProxyInstance(function.getClassLoader(), new Class<?>[] {function}, goOn);
+      Object watched =
+          Loaders.classBeside(held.getClass(), "zio.ZIO")
+              .getMethod("map", function, Object.class)
+              .invoke(interrupt, last, "");
+      forker.quickChild = child;
+      Group.cancelJoin();
+      return watched;
     }
   }
 
@@ -138,7 +185,11 @@ public final class ZioHooks {
     @OnMethodEnter
     public static void enter(
         @Argument(0) Object scope, @Argument(1) Object state, @Argument(2) Object next) {
-      if (next.getClass().getName().endsWith("$Exited")) {
+      boolean isClosed = next.getClass().getName().endsWith("$Exited");
+      Group.of(scope).touch(isClosed && next != state);
+      if (isClosed && next == state) {
+        Group.of(scope).joinBeforeNextRecord();
+      } else if (isClosed) {
         Group.of(scope).join();
       } else if (Reflect.callLong(next, "nextKey") != Reflect.callLong(state, "nextKey")) {
         Group.of(scope).leave();
@@ -157,12 +208,13 @@ public final class ZioHooks {
   public static final class ChangeOldScope {
     @OnMethodEnter
     public static void enter(@This Object scope, @MethodName String method) {
+      Group.of(scope).touch(method.equals("releaseAll"));
       if (method.equals("addIfOpen")) {
         Group.of(scope).leave();
       } else {
         Group.of(scope).leaveDeeds();
       }
-      if (method.equals("releaseAll")) {
+      if (Group.of(scope).isClosed() || method.equals("releaseAll")) {
         Group.of(scope).joinBeforeNextRecord();
       }
     }
@@ -198,7 +250,8 @@ public final class ZioHooks {
     @OnMethodExit
     public static void exit(@Argument(0) Holder held, @Return @Nullable Object exit) {
       Fiber fiber = Fiber.of(held);
-      if (exit != null && Fiber.running() != fiber) {
+      Fiber reader = Fiber.running();
+      if (exit != null && reader != fiber && (reader == null || !reader.overlooks(fiber))) {
         Results.take(fiber.end);
       }
     }

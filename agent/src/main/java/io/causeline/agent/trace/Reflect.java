@@ -222,4 +222,15 @@ public final class Reflect {
     }
     throw new NoSuchMethodError(type.getName() + "." + getter);
   }
+
+  /** Each class's instance field of this name, which it must have. */
+  public static ClassFacts<StoredField> fieldNamed(String name) {
+    return ClassFacts.from(
+        type ->
+            instanceFields(type).stream()
+                .filter(field -> field.getName().equals(name) && field.trySetAccessible())
+                .map(StoredField::new)
+                .findFirst()
+                .orElseThrow());
+  }
 }

@@ -138,7 +138,8 @@ final class ClassWeaver extends ClassVisitor {
       String member = Outline.memberOf(step);
       if (member != null && site.isAt(member)) {
         String name = "causeline$" + outlines.size();
-        MethodNode moved = Outline.move(className, method, step, name, site.needsThis());
+        boolean isInterface = (reader.getAccess() & Opcodes.ACC_INTERFACE) != 0;
+        MethodNode moved = Outline.move(className, isInterface, method, step, name, site.needsThis());
         HookedMethod.weaveOutline(className, fields, moved, site);
         outlines.add(moved);
       }

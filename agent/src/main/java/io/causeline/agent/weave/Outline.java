@@ -41,7 +41,12 @@ final class Outline {
    * @param passesThis whether the old method's receiver follows them
    */
   static MethodNode move(
-      String owner, MethodNode from, AbstractInsnNode step, String name, boolean passesThis) {
+      String owner,
+      boolean isInterface,
+      MethodNode from,
+      AbstractInsnNode step,
+      String name,
+      boolean passesThis) {
     List<Type> operands = new ArrayList<>();
     Type result;
     if (step instanceof MethodInsnNode call) {
@@ -67,7 +72,7 @@ final class Outline {
     }
     String descriptor = Type.getMethodDescriptor(result, parameters.toArray(Type[]::new));
     from.instructions.set(
-        step, new MethodInsnNode(Opcodes.INVOKESTATIC, owner, name, descriptor, false));
+        step, new MethodInsnNode(Opcodes.INVOKESTATIC, owner, name, descriptor, isInterface));
 
     MethodNode moved = new MethodNode(HIDDEN, name, descriptor, null, null);
     Bytecode code = new Bytecode(moved);

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.base.Sites;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
@@ -118,21 +119,30 @@ public final class HandlerEvents {
     if (frame.payload == null || !MessageClasses.isConfirmation(frame.payload)) {
       return;
     }
-    long record;
     if (callback.causelinePayload() instanceof Recorded earlier) {
-      record = earlier.record;
-    } else {
-      Object event = Reflect.call(frame.payload, "persistent");
-      long number = JournalPlace.numberOf(event);
-      JournalPlace journal = frame.traced == null ? null : frame.traced.journal;
-      int more = journal == null ? 0 : journal.awaitedAfter(number);
-      record = persisted(frame, Reflect.call(event, "payload"), number, false, site);
-      if (more > 0) {
-        recordRestOfWrite(frame, number, more, site);
-      }
+      returnToPersists(frame, earlier.record);
+      return;
     }
+    Object event = Reflect.call(frame.payload, "persistent");
+    long number = JournalPlace.numberOf(event);
+    JournalPlace journal = frame.traced == null ? null : frame.traced.journal;
+    int more = journal == null ? 0 : journal.awaitedAfter(number);
+    long record = persisted(frame, Reflect.call(event, "payload"), number, more == 0, site);
+    if (more > 0) {
+      recordRestOfWrite(frame, number, more, site);
+      returnToPersists(frame, record);
+    }
+  }
+
+  /**
+   * A send with no record takes the causes of the actor's latest one. So a {@code persists} that
+   * other records have followed can only cause it by way of a new record.
+   */
+  private static void returnToPersists(Frame frame, long record) {
     if (record != Stamp.NONE) {
-      Node.recorder().followPersists(frame.context, record);
+      TracedActor traced = Objects.requireNonNull(frame.traced);
+      long tick = Stamp.tick(traced.clock, Stamp.OWN);
+      Node.recorder().enter(frame.context, traced, BuiltIn.PERSISTED, record, tick);
     }
   }
 
@@ -166,9 +176,9 @@ public final class HandlerEvents {
 
   /** Returns the event's record, or {@link Stamp#NONE} if no rule names it. */
   private static long persisted(
-      Frame frame, Object event, long number, boolean hasOwnCallback, int site) {
+      Frame frame, Object event, long number, boolean callsBackNext, int site) {
     long record = note(frame, EventKind.PERSIST, event, site);
-    if (record != Stamp.NONE && hasOwnCallback) {
+    if (record != Stamp.NONE && callsBackNext) {
       Node.recorder().followPersists(frame.context, record);
     }
     if (frame.traced != null && frame.traced.journal != null) {
