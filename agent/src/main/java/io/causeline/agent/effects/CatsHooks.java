@@ -191,7 +191,8 @@ public final class CatsHooks {
 
   /**
    * For a fiber that has ended, it returns the constant {@code IO.unit}. An equal effect takes its
-   * place, so that whoever runs that comes after the fiber's deeds, and not whoever has asked for it.
+   * place, so that whoever runs that comes after the fiber's deeds, and not whoever has asked for
+   * it.
    */
   @Hook(in = FIBER, method = "cancel")
   public static final class CancelEnded {
@@ -209,7 +210,10 @@ public final class CatsHooks {
   }
 
   /** If it was asked for earlier, that effect joins the fiber, and drops the outcome. */
-  @Hook(in = FIBER, method = {"*", "!join"}, at = "IOFiber.join")
+  @Hook(
+      in = FIBER,
+      method = {"*", "!join"},
+      at = "IOFiber.join")
   public static final class JoinCancelled {
     @OnMethodExit(replacesResult = true)
     public static @Nullable Object exit(@Argument(0) Holder fiber, @Return Object effect)

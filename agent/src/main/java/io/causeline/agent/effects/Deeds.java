@@ -11,9 +11,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a fiber's past that the end of its parent, scope or supervisor is sure to follow. Such
- * an end interrupts the fiber. So a wait that can be interrupted is left out, and so is what the fiber
- * does only if that wait has ended by itself.
+ * The part of a fiber's past that the end of its parent, scope or supervisor is sure to follow.
+ * Such an end interrupts the fiber. So a wait that can be interrupted is left out, and so is what
+ * the fiber does only if that wait has ended by itself.
  */
 final class Deeds implements Continuation.Witness {
   /** Who records the next wait. */
@@ -75,7 +75,10 @@ final class Deeds implements Continuation.Witness {
   /** The application's own blocking call cannot be interrupted. */
   private static boolean isLibraryReading() {
     return Callers.first(
-            type -> Whose.of(type) != Whose.LISTED || type.getName().startsWith("zio.") || type.getName().startsWith("cats."))
+            type ->
+                Whose.of(type) != Whose.LISTED
+                    || type.getName().startsWith("zio.")
+                    || type.getName().startsWith("cats."))
         .filter(type -> Whose.of(type) == Whose.LISTED)
         .isPresent();
   }

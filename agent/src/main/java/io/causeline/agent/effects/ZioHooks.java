@@ -126,8 +126,9 @@ public final class ZioHooks {
   }
 
   /**
-   * This is the finalizer that {@code forkIn} adds to its child's own scope. If the child has closed
-   * that already, the forker runs it at once, and waits as it would not have for a slower child.
+   * This is the finalizer that {@code forkIn} adds to its child's own scope. If the child has
+   * closed that already, the forker runs it at once, and waits as it would not have for a slower
+   * child.
    */
   @Hook(
       in = "zio.ZIO",
@@ -148,7 +149,8 @@ public final class ZioHooks {
             forker.quickChild = null;
             return arguments[0];
           };
-      Object last = Proxy.newProxyInstance(function.getClassLoader(), new Class<?>[] {function}, goOn);
+      Object last =
+          Proxy.newProxyInstance(function.getClassLoader(), new Class<?>[] {function}, goOn);
       Object watched =
           Loaders.classBeside(held.getClass(), "zio.ZIO")
               .getMethod("map", function, Object.class)

@@ -139,7 +139,8 @@ final class ClassWeaver extends ClassVisitor {
       if (member != null && site.isAt(member)) {
         String name = "causeline$" + outlines.size();
         boolean isInterface = (reader.getAccess() & Opcodes.ACC_INTERFACE) != 0;
-        MethodNode moved = Outline.move(className, isInterface, method, step, name, site.needsThis());
+        MethodNode moved =
+            Outline.move(className, isInterface, method, step, name, site.needsThis());
         HookedMethod.weaveOutline(className, fields, moved, site);
         outlines.add(moved);
       }
