@@ -84,6 +84,8 @@ class History:
         self.versions = {line["version"]: line for line in self.calls["version"]}
         self.reports = self.sightings("report")
         self.gaps = self.sightings("gap")
+        self.notices = self.sightings("gap", notices=True)
+        """They tell a reader in time, but are not what the ledger holds."""
         self.watched: dict[str, float] = {}
         """When the simulator's watcher first saw each report, if its log has been added."""
         self.healthy = [call for call in self.answered("status") if not call.get("problem")]
@@ -131,12 +133,13 @@ class History:
     def overdue_gaps(self) -> list[list[Sighting]]:
         return [seen for seen in self.gaps.values() if seen[0].item.get("cause") == "behind"]
 
-    def sightings(self, kind: str) -> dict[str, list[Sighting]]:
+    def sightings(self, kind: str, notices: bool = False) -> dict[str, list[Sighting]]:
         """By id, earliest first."""
         found = defaultdict(list)
         for call in sorted(self.answered("feed", "sweep", "report"), key=lambda c: float(c["got"])):
             for _, version in call["changes"] if "changes" in call else [(0, call["version"])]:
-                if item := self.versions[version].get(kind):
+                item = self.versions[version].get(kind)
+                if item and item.get("notice", False) == notices:
                     seen = Sighting(call["monitor"], call["sent"], call["got"], version, item)
                     found[item["id"]].append(seen)
         return dict(found)
@@ -144,12 +147,13 @@ class History:
     @cached_property
     def coverage(self) -> list[Coverage]:
         """Each version of each gap, in the order in which they were first seen."""
-        first = {seen.version: seen for gap in self.gaps.values() for seen in reversed(gap)}
+        told = (*self.gaps.values(), *self.notices.values())
+        first = {seen.version: seen for gap in told for seen in reversed(gap)}
         ordered = sorted(first.values(), key=lambda seen: seen.got)
         return [Coverage(seen, self.seen_closed(seen) + self.cluster_ahead) for seen in ordered]
 
     def seen_closed(self, version: Sighting) -> float:
-        later = (seen for seen in self.gaps[version.item["id"]] if seen.sent > version.got)
+        later = (seen for seen in self.gaps.get(version.item["id"], ()) if seen.sent > version.got)
         return next((seen.got for seen in later if seen.item.get("to")), math.inf)
 
     def first_covered(self, report: Json) -> float:

@@ -40,7 +40,7 @@ def reports_stay(history: History) -> Iterator[str]:
 def gaps_stay(history: History) -> Iterator[str]:
     for call in history.answered("sweep", "gap-sweep"):
         held = ids_in(history, call)
-        for gap_id, sightings in history.gaps.items():
+        for gap_id, sightings in (*history.gaps.items(), *history.notices.items()):
             if sightings[0].got < call["sent"] and gap_id not in held:
                 yield f"{where(call)} lacks gap {gap_id}, seen at {sightings[0].got:.1f}"
 

@@ -27,14 +27,22 @@ def leader(rig: Rig) -> int:
     return next(index for index in rig.monitors if rig.address(index) == name)
 
 
+def is_out_of_turn(change: Json, after: int) -> bool:
+    """A gap's notice, or the overdue gap, may have the position that the reader had."""
+    gap = change.get("gap", {})
+    return bool(change["position"] == after and (gap.get("notice") or gap.get("cause") == "behind"))
+
+
+def in_turn(page: Json, after: int) -> list[Json]:
+    return [change for change in page["changes"] if not is_out_of_turn(change, after)]
+
+
 def feed(rig: Rig, index: int, after: int = 0) -> dict[int, tuple[str, Json]]:
     """Each item by its position, as its kind and its body."""
     items = {}
     while True:
         page = fetch(rig, index, f"changes?after={after}&limit=500")
-        for change in page["changes"]:
-            if "gap" in change and change["position"] == after < page["next"]:
-                continue  # It has come out of turn, and comes again.
+        for change in in_turn(page, after):
             kind = "report" if "report" in change else "gap"
             items[change["position"]] = kind, change[kind]
         after = page["next"]

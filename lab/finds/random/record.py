@@ -10,6 +10,7 @@ import random
 import threading
 import time
 
+from harness.feeds import in_turn, is_out_of_turn
 from harness.keys import key_range
 from harness.script import instant
 
@@ -132,7 +133,7 @@ class Recorder:
                 sent, got, code, page = self.ask(client, f"changes?after={after}&limit=500")
                 if code != 200:
                     break
-                for change in page["changes"]:
+                for change in in_turn(page, after):
                     if change["position"] <= after:
                         self.broken["P106 order"].append((i, after, change["position"]))
                     after = change["position"]
@@ -158,12 +159,18 @@ class Recorder:
                         name, _, value = line.rstrip("\n").partition(": ")
                         fields[name] = value
                     elif "data" in fields:
-                        if int(fields["id"]) <= position:
-                            self.broken["P107 order"].append((position, fields["id"]))
-                        position, item = int(fields["id"]), json.loads(fields["data"])
-                        self.note(position, fields["event"], item)
-                        self.streamed[item["id"]] = position
+                        at, kind, item = (
+                            int(fields["id"]),
+                            fields["event"],
+                            json.loads(fields["data"]),
+                        )
                         fields = {}
+                        if is_out_of_turn({"position": at, kind: item}, position):
+                            continue
+                        if at <= position:
+                            self.broken["P107 order"].append((position, at))
+                        self.note(position := at, kind, item)
+                        self.streamed[item["id"]] = position
             except Exception:
                 pass
             link.close()

@@ -10,6 +10,7 @@ from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import rules
+from harness.feeds import in_turn, is_out_of_turn
 from harness.script import BEGAN, PORT, say, wait_for
 
 KINDS = "kinds=report,gap,suspect"
@@ -121,7 +122,7 @@ class Clients:
             code, page = self.ask(path, monitor=monitor, timeout=timeout)
             if code != 200:
                 return after
-            for position in map(self.note, page["changes"]):
+            for position in map(self.note, in_turn(page, after)):
                 if position <= after:
                     self.breach("P106 the feed goes back", monitor, position, after)
                 if seen is not None:
@@ -191,11 +192,14 @@ class Clients:
                     event[name] = value.strip()
                     if line == "\n" and "data" in event:
                         position = int(event["id"])
+                        change = {"position": position, event["event"]: json.loads(event["data"])}
+                        event = {}
+                        if is_out_of_turn(change, after):
+                            continue
                         if position <= after:
                             self.breach("P107 the stream goes back", position, after)
-                        self.note({"position": position, event["event"]: json.loads(event["data"])})
+                        self.note(change)
                         self.record["streamed"].add(after := position)
-                        event = {}
                 link.close()
             except (OSError, HTTPException):
                 pass

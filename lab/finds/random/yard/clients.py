@@ -13,6 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any, NamedTuple
 
 from harness.api import Answer, Json
+from harness.feeds import in_turn
 from harness.script import BEGAN, PORT, give_up, wait_for
 from harness.setups.faults import FaultyCluster
 from truth import COPY, RULES, SETS, set_text
@@ -147,7 +148,7 @@ class Clients:
                 code, page = self.ask(f"changes?after={after}&limit=500&{KINDS}", monitor=monitor)
                 if code != 200:
                     break
-                for item in map(self.note, page["changes"]):
+                for item in map(self.note, in_turn(page, after)):
                     if item.position <= after:
                         self.breach("the feed goes back", monitor, item.position)
                     if own is None:

@@ -8,7 +8,6 @@ import io.causeline.ledger.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -32,7 +31,7 @@ public final class Feed {
   private final Runnable meanwhile;
   private long position;
   private @Nullable GapsAhead ahead;
-  private final Set<Long> givenAhead = new HashSet<>();
+  private long noticedThrough;
 
   /**
    * Starts again from 0 if the reader's place is of another cluster, or of a history that was lost.
@@ -129,19 +128,26 @@ public final class Feed {
     return page(read(proven::briefGapsAfter, limit));
   }
 
-  /** Gaps that come out of turn are first, with the position that the reader had. */
+  /** Notices of the gaps beyond the page are first, with the position that the reader had. */
   public List<StoredFindings.Change<StoredFindings.Written>> written(int limit) {
-    if (ahead == null || kinds.size() == 1 || !kinds.contains(StoredFindings.Written.Kind.GAP)) {
+    if (ahead == null || !kinds.contains(StoredFindings.Written.Kind.GAP)) {
       return inTurn(limit);
     }
     long had = position;
     // They are read first, so that no older version can follow one.
-    var passing = ahead.beyond(had, givenAhead, proven);
+    var fresh = ahead.beyond(Math.max(had, noticedThrough), proven);
     var page = inTurn(limit);
+    if (fresh.isEmpty() || !ahead.isFarBehind(had, page)) {
+      return page;
+    }
+    noticedThrough = fresh.getFirst().sequence();
     List<StoredFindings.Change<StoredFindings.Written>> all = new ArrayList<>();
-    passing.stream()
-        .filter(gap -> gap.sequence() > position)
-        .forEach(gap -> all.add(new StoredFindings.Change<>(had, gap.value())));
+    GapsAhead.notices(
+            fresh.stream()
+                .filter(it -> it.sequence() > position)
+                .map(it -> it.value().gap())
+                .toList())
+        .forEach(notice -> all.add(new StoredFindings.Change<>(had, notice)));
     all.addAll(page);
     return all;
   }

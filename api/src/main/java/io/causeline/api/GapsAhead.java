@@ -1,36 +1,39 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Codec;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredFindings.BriefGap;
 import io.causeline.ledger.StoredFindings.Change;
 import io.causeline.ledger.StoredFindings.Written;
 import io.causeline.report.Gap;
-import io.causeline.report.Report;
+import io.causeline.report.Json;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Finds the fresh gaps that a reader who is far behind has not come to, so that it can be given
- * them out of turn. Any thread may call it. See journal/decisions/gaps-pass-the-queue.md.
+ * notice of them. Any thread may call it. See journal/decisions/gaps-pass-the-queue.md.
  */
 public final class GapsAhead {
-  /** A reader with fewer items before it comes to them within a page or two. */
-  static final int FAR_BEHIND = 200;
+  /** A reader with fewer positions and less text before it comes to them within a page or two. */
+  private static final int FAR_POSITIONS = 200;
+
+  private static final int FAR_CHARS = 256 << 10;
 
   /** A reader who asks less often than this could not be told in time anyway. */
   private static final long FRESH_NANOS = Duration.ofSeconds(15).toNanos();
 
   private static final long MARK_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int LOOKED_AT_MOST = 2_000;
 
-  /** For those with keys or suspects, which can be large. */
-  private static final int LISTED_CHARS_MOST = 512 << 10;
+  /** One notice stands for all older ones, so that a flood of gaps is no queue either. */
+  static final int NOTICES_MOST = 200;
 
   /** Where the feed ended just before a time. */
   private record Mark(long nanos, long end) {}
@@ -65,49 +68,57 @@ public final class GapsAhead {
         .orElse(end);
   }
 
-  /**
-   * Those beyond a position, the newest first, and without their suspects' chains.
-   *
-   * @param given the positions of those that the reader has had, which it keeps up to date
-   */
-  List<Change<Written>> beyond(long position, Set<Long> given, StoredFindings archive) {
-    long from = Math.max(position, freshAfter());
-    given.removeIf(old -> old <= from);
-    if (ledger.view().sequence() - position <= FAR_BEHIND) {
-      return List.of();
-    }
-    List<Change<Written>> gaps = new ArrayList<>();
-    long room = LISTED_CHARS_MOST;
-    for (Change<BriefGap> change : newestFirst(from, archive)) {
-      Gap brief = change.value().gap();
-      boolean lists = brief.keys() != null || change.value().suspects() > 0;
-      if ((!lists || room > 0)
-          && gaps.size() < Requests.PAGE_MOST
-          && given.add(change.sequence())) {
-        Gap gap =
-            lists ? archive.gap(brief.id()).map(GapsAhead::withoutChains).orElse(null) : brief;
-        if (gap != null) {
-          String json = Codec.text(gap);
-          gaps.add(new Change<>(change.sequence(), new Written(Written.Kind.GAP, json)));
-          room -= lists ? json.length() : 0;
-        }
-      }
-    }
-    return gaps;
-  }
-
-  private static Deque<Change<BriefGap>> newestFirst(long from, StoredFindings archive) {
+  /** Those beyond a position, the newest first. It reads no key and no suspect. */
+  Deque<Change<BriefGap>> beyond(long position, StoredFindings archive) {
     Deque<Change<BriefGap>> all = new ArrayDeque<>();
-    List<Change<BriefGap>> page;
-    do {
-      long after = all.isEmpty() ? from : all.getFirst().sequence();
-      page = archive.briefGapsAfter(after, Requests.PAGE_MOST);
+    long last = ledger.view().sequence();
+    for (long after = Math.max(position, freshAfter()); after < last; ) {
+      List<Change<BriefGap>> page = archive.briefGapsAfter(after, Requests.PAGE_MOST);
       page.forEach(all::addFirst);
-    } while (!page.isEmpty() && all.size() < LOOKED_AT_MOST);
+      after = page.isEmpty() ? last : all.getFirst().sequence();
+    }
     return all;
   }
 
-  private static Gap withoutChains(Gap gap) {
-    return gap.withSuspects(gap.suspects().stream().map(Report::withoutChain).toList());
+  /** Whether what follows this page is long, if it is like the page. */
+  boolean isFarBehind(long before, List<Change<Written>> page) {
+    long left = ledger.view().sequence() - before;
+    long chars = page.stream().mapToLong(it -> it.value().json().length()).sum();
+    return !page.isEmpty() && (left > FAR_POSITIONS || chars / page.size() * left > FAR_CHARS);
+  }
+
+  /**
+   * What stands for these gaps until their turn. A notice covers all that its gap does, and its
+   * size does not depend on the gap's.
+   */
+  static List<Written> notices(List<Gap> newestFirst) {
+    int alone = Math.min(newestFirst.size(), NOTICES_MOST - 1);
+    return Stream.concat(
+            newestFirst.stream().limit(alone),
+            // It has the id of the one whose turn comes last.
+            newestFirst.stream().skip(alone).reduce(GapsAhead::covering).stream())
+        .map(gap -> new Written(Written.Kind.GAP, notice(gap)))
+        .toList();
+  }
+
+  private static String notice(Gap brief) {
+    Gap wide = brief.keys() == null ? brief : brief.withKeys(null).withCheckedLate(Map.of());
+    return Json.MAPPER.<ObjectNode>valueToTree(wide).put("notice", true).toString();
+  }
+
+  private static Gap covering(Gap one, Gap other) {
+    Instant end = one.to();
+    Instant otherEnd = other.to();
+    return new Gap(
+            one.id(),
+            Stream.concat(one.rules().stream(), other.rules().stream()).distinct().toList(),
+            Collections.min(List.of(one.from(), other.from())),
+            end == null || otherEnd == null ? null : Collections.max(List.of(end, otherEnd)),
+            "several gaps, which follow in their turn",
+            null,
+            null,
+            null,
+            List.of())
+        .causedBy(one.cause());
   }
 }

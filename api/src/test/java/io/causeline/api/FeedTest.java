@@ -12,7 +12,10 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -70,14 +73,79 @@ class FeedTest {
         ApiServer server = monitor.serve()) {
       monitor.store(Samples.reports(0, 300, "paid"));
       long after = get(server, path).get("next").asLong();
-      monitor.store(List.of(), gap.withSuspects(List.of(suspect)));
+      monitor.store(
+          List.of(), gap.withKeys(List.of(Map.of("id", "7"))).withSuspects(List.of(suspect)));
 
       JsonNode page = get(server, path + "&after=" + after);
       assertThat(page.get("changes")).hasSize(11);
       assertThat(Json.MAPPER.convertValue(page.get("changes").get(0), Change.class))
-          .isEqualTo(Change.of(after, gap.withSuspects(List.of(suspect.withoutChain()))));
+          .isEqualTo(Change.of(after, gap));
+      assertThat(page.at("/changes/0/gap/notice").asBoolean()).isTrue();
       assertThat(page.get("next").asLong()).isEqualTo(after + 10);
       assertThat(get(server, path + "&kinds=report&after=" + after).get("changes")).hasSize(10);
+    }
+  }
+
+  @Test
+  void norDoesOneWaitBehindAFewLargeGaps() throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      for (int at = 0; at < 3; at++) {
+        List<Report> suspects =
+            IntStream.range(20 * at, 20 * at + 20).mapToObj(Samples::withLongChain).toList();
+        monitor.store(
+            List.of(), Samples.gap("large-" + at, false, List.of("long")).withSuspects(suspects));
+      }
+
+      assertThat(get(server, "changes?kinds=gap&limit=1").get("changes"))
+          .map(it -> it.at("/gap/id").asText())
+          .containsExactly("large-2", "large-1", "large-0");
+    }
+  }
+
+  @Test
+  void oneNoticeCoversAllThatAPageHasNoRoomFor() throws Exception {
+    List<String> rules = IntStream.range(0, 1_200).mapToObj(at -> "rule-" + at).toList();
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(Samples.reports(0, 1, "paid"));
+      monitor.store(
+          List.of(),
+          rules.stream()
+              .map(rule -> Samples.gap(rule, rule.equals("rule-5"), List.of(rule)))
+              .toArray(Gap[]::new));
+
+      Page page = Json.MAPPER.convertValue(get(server, "changes?limit=1"), Page.class);
+      List<Gap> notices = page.changes().stream().map(Change::gap).filter(Objects::nonNull).toList();
+      assertThat(notices).hasSize(GapsAhead.NOTICES_MOST);
+      assertThat(notices).flatMap(Gap::rules).containsExactlyInAnyOrderElementsOf(rules);
+      assertThat(notices).filteredOn(it -> it.to() == null).singleElement();
+    }
+  }
+
+  @Test
+  void aStreamLetsLittleLieBetweenASlowReaderAndANewGap() throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve();
+        Socket reader = new Socket()) {
+      monitor.store(IntStream.range(0, 80).mapToObj(Samples::withLongChain).toList());
+      reader.setReceiveBufferSize(64 << 10);
+      reader.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+      reader
+          .getOutputStream()
+          .write(
+              "GET /api/v1/stream HTTP/1.0\r\nHost: localhost\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      var lines =
+          new BufferedReader(new InputStreamReader(reader.getInputStream(), StandardCharsets.UTF_8));
+      assertThat(lines.readLine()).contains("200");
+      // The sockets fill meanwhile. On a slow machine they hold less, and the test still passes.
+      Thread.sleep(500);
+      monitor.store(List.of(), Samples.gap("fresh", true, List.of("paid")));
+
+      assertThat(
+              lines.lines().takeWhile(it -> !it.equals("event: gap")).mapToInt(String::length).sum())
+          .isLessThan(2 << 20);
     }
   }
 

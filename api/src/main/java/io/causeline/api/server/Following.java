@@ -40,8 +40,13 @@ final class Following {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
-  /** A gap waits for these to be written. */
-  private static final int EVENTS_AT_ONCE = 100;
+  private static final int EVENTS_MOST = 100;
+
+  /** A gap waits for the events that are being written, so a slow reader gets fewer at once. */
+  private static final long WRITE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** It also waits for what the socket holds, which Linux would let grow to 4 MB. */
+  private static final int SOCKET_BYTES = 256 << 10;
 
   private final Backend backend;
   private final Turns turns;
@@ -51,6 +56,7 @@ final class Following {
   private final String lineage;
   private final Set<Gap> sentOutOfTurn = new HashSet<>();
   private @Nullable Feed feed;
+  private int eventsAtOnce = EVENTS_MOST;
 
   Following(Backend backend, Turns turns, GapsAhead ahead, Context http, long after) {
     this.ahead = ahead;
@@ -125,13 +131,18 @@ final class Following {
   /** Answers with server-sent events, until this monitor stops being current. */
   void answerWithStream() throws Exception {
     http.header(EventStream.LINEAGE, lineage);
+    WebServer.limitUnsent(http, SOCKET_BYTES);
     try {
       Feed open = open(archive(), this::sendOverdue);
       for (boolean changed = true;
           open.lineage().equals(lineage);
           changed = open.await(HEARTBEAT)) {
         sendOverdue();
-        send(changed ? events(open) : input(EventStream.text(List.of())));
+        if (changed) {
+          sendEvents(open);
+        } else {
+          send(input(EventStream.text(List.of())));
+        }
       }
     } catch (UnavailableException | Refusal | UncheckedIOException ended) {
       LOG.debug("a stream ended; its reader resumes by position", ended);
@@ -197,10 +208,15 @@ final class Following {
     }
   }
 
-  private InputStream events(Feed open) throws Exception {
-    return turns
-        .answer(() -> EventStream.text(open.written(EVENTS_AT_ONCE)).getBytes(UTF_8))
-        .orElseGet(() -> input(EventStream.SIGN_OF_LIFE));
+  private void sendEvents(Feed open) throws Exception {
+    InputStream events =
+        turns
+            .answer(() -> EventStream.text(open.written(eventsAtOnce)).getBytes(UTF_8))
+            .orElseGet(() -> input(EventStream.SIGN_OF_LIFE));
+    long began = System.nanoTime();
+    send(events);
+    boolean isSlow = System.nanoTime() - began > WRITE_NANOS;
+    eventsAtOnce = isSlow ? (eventsAtOnce + 1) / 2 : Math.min(EVENTS_MOST, eventsAtOnce + 1);
   }
 
   private void send(InputStream text) {

@@ -18,6 +18,10 @@ import io.javalin.json.JavalinJackson;
 import io.javalin.util.JavalinBindException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.NetworkChannel;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,6 +81,17 @@ public final class WebServer {
     } catch (JavalinBindException e) {
       throw Refusal.badInput("cannot listen on " + listen + ": " + rootOf(e).getMessage());
     }
+  }
+
+  /** Limits what the kernel holds for this request's connection. */
+  static void limitUnsent(Context http, int bytes) throws IOException {
+    EndPoint end =
+        ServletContextRequest.getServletContextRequest(http.req())
+            .getConnectionMetaData()
+            .getConnection()
+            .getEndPoint();
+    EndPoint plain = end instanceof EndPoint.Wrapper secured ? secured.unwrap() : end;
+    ((NetworkChannel) plain.getTransport()).setOption(StandardSocketOptions.SO_SNDBUF, bytes);
   }
 
   private static Throwable rootOf(Throwable failure) {

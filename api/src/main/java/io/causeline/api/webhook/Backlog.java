@@ -64,6 +64,9 @@ final class Backlog {
   /** The gaps for which the next call has no room. */
   private final Queue<News> furtherGaps = new ArrayDeque<>();
 
+  /** Whether the gaps that were read last have passed a report, and none has been posted since. */
+  private boolean isReportsTurn;
+
   private long read;
   private long gapsRead;
   private long givenUp;
@@ -132,9 +135,10 @@ final class Backlog {
   }
 
   private List<News> nextGaps(long nanos) {
-    if (furtherGaps.isEmpty()) {
+    if (furtherGaps.isEmpty() && !isReportsTurn) {
       readGaps(nanos);
       furtherGaps.addAll(lasting.due(nanos));
+      isReportsTurn = !furtherGaps.isEmpty() && !waiting.isEmpty();
     }
     int count = Math.min(GAPS_PER_CALL, furtherGaps.size());
     return Stream.generate(furtherGaps::remove).limit(count).toList();
@@ -145,7 +149,9 @@ final class Backlog {
   }
 
   void remove(int count) {
-    waiting.subList(0, count).clear();
+    List<News> done = waiting.subList(0, count);
+    isReportsTurn &= done.stream().allMatch(Backlog::isGap);
+    done.clear();
   }
 
   /** Makes something that the cursors have passed the next to post. */

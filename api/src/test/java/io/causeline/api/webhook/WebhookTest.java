@@ -205,6 +205,23 @@ class WebhookTest {
         .containsOnly(Backlog.GAPS_PER_CALL);
   }
 
+  @Test
+  void norDoTheyIfTheyFillEachOfTheReceiversSmallBodies() {
+    status = body -> body.length() > 2_000 ? 413 : 204;
+    monitor.store(Samples.reports(66_000, 1, "beside-small"));
+    for (int round = 0; round < 30; round++) {
+      String name = "small-" + round + "-";
+      monitor.store(
+          List.of(),
+          IntStream.range(0, 20)
+              .mapToObj(at -> Samples.gap(name + at, false, List.of(name + at)))
+              .toArray(Gap[]::new));
+      run(1);
+    }
+
+    assertThat(ids()).containsExactly(Samples.id(66_000));
+  }
+
   private void storeThreeCallsOfGaps(String name) {
     monitor.store(
         List.of(),

@@ -10,6 +10,7 @@ import io.causeline.cli.terminal.Out;
 import io.causeline.cli.terminal.Text;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.io.IOException;
@@ -58,6 +59,7 @@ public final class ReportsCommand implements Callable<Integer> {
   @Nullable Export format;
 
   private final Set<String> printed = new HashSet<>();
+  private long position;
 
   @Override
   public Integer call() throws IOException {
@@ -112,15 +114,19 @@ public final class ReportsCommand implements Callable<Integer> {
     System.err.println(
         "The cluster was restored or made again, so its reports follow from the first.");
     printed.clear();
+    position = 0;
   }
 
   private void printChange(Change change) {
     Gap gap = change.gap();
+    // A notice lacks the gap's keys and suspects, so the gap is printed in its turn as well.
+    boolean isNotice = change.position() == position && gap != null && gap.cause() != Cause.BEHIND;
+    position = change.position();
     if (change.report() != null) {
       print(change.report());
     } else if (gap != null
         && format == null
-        && printed.add(gap.incidentOrId() + (gap.to() == null))) {
+        && printed.add(gap.incidentOrId() + (gap.to() == null) + isNotice)) {
       Out.paragraph(ReportText.of(gap));
     }
   }
