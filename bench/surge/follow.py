@@ -4,6 +4,8 @@
     follow.py CLUSTER BEGAN CORE...   writes a row of JSON a second
     follow.py --table FILE            prints those rows, five seconds to a line
     follow.py --delays BEGAN          reads reports, and prints the second, delay and rule of each
+    follow.py --listening CLUSTER TRUTH   waits for any monitor's API port, and prints the ground truth's time
+    follow.py --untold TIME           reads a verdict, and counts the answers that took 10 s from that time on
 
 kmsg: thousands of messages linked a second. ask: questions a second. told: the age of checkedThrough.
 judg: the slowest partition's lag. skips, late, silent: skips so far, partitions to be checked late, silent nodes.
@@ -12,6 +14,7 @@ optimising compiler, the collector, and the rest. idle: percent of each core, wi
 """
 
 import json
+import socket
 import ssl
 import sys
 import threading
@@ -97,6 +100,14 @@ def follow(folder, began, cores):
         print(json.dumps({"s": second, **grown, **latest}), flush=True)
 
 
+def await_listening(folder):
+    port = json.loads((folder / "cluster.json").read_text())["port"]
+    for asked in range(1 << 30):
+        with suppress(OSError), socket.create_connection(("127.0.0.1", port + asked % 5 * 4 + 3)):
+            return
+        time.sleep(0.02)
+
+
 def table(rows):
     means, worst = ["kmsg", "ask", *GROUPS], ["told", "judg", "skips", "late", "silent"]
     print(
@@ -120,5 +131,15 @@ elif sys.argv[1] == "--delays":
             f"{settled - float(sys.argv[2]):.2f} {seconds(report['acknowledgedAt']) - settled:.2f}",
             report["rule"],
         )
+elif sys.argv[1] == "--listening":
+    await_listening(Path(sys.argv[2]))
+    print(time.monotonic() + int(Path(sys.argv[3], "clock-offset").read_text()) / 1e6)
+elif sys.argv[1] == "--untold":
+    waits = [
+        seconds(it["seenAt"]) - max(seconds(it["settledAt"]), float(sys.argv[2]))
+        for it in json.load(sys.stdin)["lateSpans"]
+    ]
+    print(f"the longest such wait was {max(waits, default=0):.1f} s", file=sys.stderr)
+    print(sum(it > 10 for it in waits))
 else:
     follow(Path(sys.argv[1]), float(sys.argv[2]), sys.argv[3:])

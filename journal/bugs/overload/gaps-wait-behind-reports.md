@@ -8,7 +8,6 @@
 
 **The fix,** and what it costs, is in [Fresh gaps pass the queue](../../decisions/gaps-pass-the-queue.md).
 
-**What is left.** In one run on four cores, the slow `stream` had every gap within 9.1 s. The slow `changes` had the overdue gap after 4.3 s and the frozen node's after 3.9 s, but gaps with keys or suspects after 23.9 s.
-By reading, the newest of those fill the 512 kB of each page again, and the older ones wait for their turn. A cursor that also says which gaps its reader has had would mend that. It was not tried.
+**A first fix was not enough.** It let gaps pass with their suspects, and those crowded each other out on `changes`.
 
-**Tests.** Two cases of `FeedTest`. `lab/finds/run gaps-wait-behind-reports` is still expected to fail.
+**Tests.** `lab/finds/run gaps-wait-behind-reports`, and five cases of `FeedTest`.

@@ -17,4 +17,6 @@ A gap passes no item that is being tried again after a refusal. Each call that i
 A second reader showed that it was right, since the manual puts gaps ahead of reports. It is restored, and the new test that asked for the opposite was replaced.
 
 **Cost.** Gaps and reports no longer come in the feed's order. As in 0.8.0, a report waits a second for each 400 gaps before it, of which 10,000 are read at once. A gap still waits for the call that is under way, and for a receiver that fails.
-By reading, if a receiver takes only very small bodies and gaps keep coming, they can fill each call, and reports wait until they stop.
+
+**Small bodies.** If a call had room for only some of the gaps, no report went with the last of them, and newer gaps then took the front again. Reports waited until gaps stopped.
+No further gaps are now read until a report that the last ones passed has been posted. That costs a gap one more call. The test is `norDoTheyIfTheyFillEachOfTheReceiversSmallBodies`.

@@ -23,7 +23,7 @@ from harness.script import CONTROL, give_up, instant, say
 from harness.setups.overload import rules
 from stressed import Stressed, setting
 
-RATE, LINK = setting("RATE", 7000), setting("LINK_MB", 0.6) * 1e6
+RATE, LINK, SEED = setting("RATE", 7000), setting("LINK_MB", 0.6) * 1e6, setting("SEED", 1)
 
 
 class Reader(threading.Thread):
@@ -90,7 +90,7 @@ with Stressed(setting("CORES", 3), setting("HEAP", "1g")) as c:
     }
     bugs = 0.001 if CONTROL else 1
     sim = c.sim(
-        f"--nodes 10 --rate {RATE} --ramp 10 --seconds 45 --text-ids --bugs ACK_UNHEARD --bug-rate {bugs} --pause 7=30 --pause-seconds 11",
+        f"--nodes 10 --rate {RATE} --ramp 10 --seconds 45 --text-ids --bugs ACK_UNHEARD --bug-rate {bugs} --pause 7=30 --pause-seconds 11 --seed {SEED}",
         rules("paid-release"),
     )
     ended = []
