@@ -27,6 +27,8 @@ A monitor also showed the gap by itself only after it had been in touch for 0.3 
 | Run | Before | After |
 |---|---|---|
 | noted-49: five monitors run for a twentieth of 40 s, on three cores. The age of `checkedThrough` | 43 s | 9 s |
+| `outage-flagged-restart`: the longest wait for a report or gap once a monitor serves, by `stream`, `changes` and a webhook. One run on two cores | 16.2, 17.7 and 17.4 s | 4.9, 5.8 and 6.9 s |
+| `outage-flagged-restore`: the same from the recovery on | Not run | 0.6 s at most |
 | Simulated restart of 3 s, with a replay that stands still. The longest wait for a report or gap | Over 10 s | 7.4 s |
 
 ## What went wrong
