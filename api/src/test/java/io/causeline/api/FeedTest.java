@@ -14,12 +14,12 @@ import io.causeline.report.Json;
 import io.causeline.report.Report;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
-import java.io.InputStreamReader;
-import java.net.Socket;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -116,7 +116,8 @@ class FeedTest {
               .toArray(Gap[]::new));
 
       Page page = Json.MAPPER.convertValue(get(server, "changes?limit=1"), Page.class);
-      List<Gap> notices = page.changes().stream().map(Change::gap).filter(Objects::nonNull).toList();
+      List<Gap> notices =
+          page.changes().stream().map(Change::gap).filter(Objects::nonNull).toList();
       assertThat(notices).hasSize(GapsAhead.NOTICES_MOST);
       assertThat(notices).flatMap(Gap::rules).containsExactlyInAnyOrderElementsOf(rules);
       assertThat(notices).filteredOn(it -> it.to() == null).singleElement();
@@ -137,14 +138,19 @@ class FeedTest {
               "GET /api/v1/stream HTTP/1.0\r\nHost: localhost\r\n\r\n"
                   .getBytes(StandardCharsets.UTF_8));
       var lines =
-          new BufferedReader(new InputStreamReader(reader.getInputStream(), StandardCharsets.UTF_8));
+          new BufferedReader(
+              new InputStreamReader(reader.getInputStream(), StandardCharsets.UTF_8));
       assertThat(lines.readLine()).contains("200");
       // The sockets fill meanwhile. On a slow machine they hold less, and the test still passes.
       Thread.sleep(500);
       monitor.store(List.of(), Samples.gap("fresh", true, List.of("paid")));
 
       assertThat(
-              lines.lines().takeWhile(it -> !it.equals("event: gap")).mapToInt(String::length).sum())
+              lines
+                  .lines()
+                  .takeWhile(it -> !it.equals("event: gap"))
+                  .mapToInt(String::length)
+                  .sum())
           .isLessThan(2 << 20);
     }
   }
