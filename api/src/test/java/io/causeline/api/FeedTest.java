@@ -120,7 +120,7 @@ class FeedTest {
           page.changes().stream().map(Change::gap).filter(Objects::nonNull).toList();
       assertThat(notices).hasSize(GapsAhead.NOTICES_MOST);
       assertThat(notices).flatMap(Gap::rules).containsExactlyInAnyOrderElementsOf(rules);
-      assertThat(notices).filteredOn(it -> it.to() == null).singleElement();
+      assertThat(notices).filteredOn(it -> it.to() == null).hasSize(1);
     }
   }
 
