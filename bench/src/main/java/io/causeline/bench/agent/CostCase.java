@@ -4,6 +4,7 @@ import io.causeline.bench.agent.app.Continuations;
 import io.causeline.bench.agent.app.Hops;
 import io.causeline.bench.agent.app.Orders;
 import io.causeline.bench.agent.app.Outside;
+import io.causeline.bench.agent.app.Pipelines;
 import io.causeline.bench.agent.app.Workload;
 
 /** What {@link CostCommand} can time. */
@@ -18,7 +19,11 @@ enum CostCase {
   TASK(0),
   TASK_AFTER_SEND(0),
   QUEUED_TASK(0),
-  READ(0);
+  READ(0),
+  REACTOR_MAP(0),
+  REACTOR_FLAT_MAP(0),
+  RX_FLAT_MAP(0),
+  RX_ZIP(0);
 
   /** The fewest records that each unit must make. */
   final int records;
@@ -37,6 +42,8 @@ enum CostCase {
       case ASK -> new Continuations().asks();
       case ELEMENT -> new Continuations().elements();
       case TASK, TASK_AFTER_SEND, QUEUED_TASK, READ -> new Outside(Outside.Unit.valueOf(name()));
+      case REACTOR_MAP, REACTOR_FLAT_MAP, RX_FLAT_MAP, RX_ZIP ->
+          new Pipelines(Pipelines.Shape.valueOf(name()));
     };
   }
 }
