@@ -2,6 +2,7 @@ package io.causeline.agent.trace.code;
 
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.fields.StoredField;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -41,6 +42,12 @@ public final class LibraryTasks {
       boolean isKnown, boolean isOfExecutor, List<StoredField> inner, List<StoredField> fixed) {}
 
   private static final ClassFacts<Layout> LAYOUTS = ClassFacts.from(LibraryTasks::layoutOf);
+
+  // What a layout shows at one look.
+  private static final int WRAPS = 1;
+  private static final int OF_EXECUTOR = 2;
+  private static final int SCHEDULED = 4;
+  private static final ClassBits SIGNS = ClassFacts.bits(LibraryTasks::signsOf);
 
   private LibraryTasks() {}
 
@@ -111,13 +118,13 @@ public final class LibraryTasks {
   /** The task inside the wrappers of the JDK, the framework and Guava. */
   public static Object unwrap(Object task) {
     Object layer = task;
-    for (int left = DEPTH_MAX; left > 0; left--) {
+    for (int left = DEPTH_MAX; left > 0 && (SIGNS.of(layer) & WRAPS) != 0; left--) {
       Layout layout = LAYOUTS.get(layer.getClass());
       Object inner = null;
-      for (int at = 0; layout.isKnown && inner == null && at < layout.inner.size(); at++) {
+      for (int at = 0; inner == null && at < layout.inner.size(); at++) {
         Object held = layout.inner.get(at).in(layer);
         // A scheduled task holds itself, or the one that stands for it in the queue.
-        inner = held instanceof RunnableScheduledFuture ? null : held;
+        inner = held == null || (SIGNS.of(held) & SCHEDULED) != 0 ? null : held;
       }
       if (inner == null) {
         break;
@@ -144,7 +151,14 @@ public final class LibraryTasks {
   }
 
   public static boolean runsUnseenQueue(Object task) {
-    return LAYOUTS.get(task.getClass()).isOfExecutor && workOf(task) == Work.QUEUED_UNSEEN;
+    return (SIGNS.of(task) & OF_EXECUTOR) != 0 && workOf(task) == Work.QUEUED_UNSEEN;
+  }
+
+  private static int signsOf(Class<?> type) {
+    Layout layout = LAYOUTS.get(type);
+    return (layout.isKnown && !layout.inner.isEmpty() ? WRAPS : 0)
+        | (layout.isOfExecutor ? OF_EXECUTOR : 0)
+        | (RunnableScheduledFuture.class.isAssignableFrom(type) ? SCHEDULED : 0);
   }
 
   private static Layout layoutOf(Class<?> type) {

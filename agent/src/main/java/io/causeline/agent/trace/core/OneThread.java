@@ -168,6 +168,9 @@ public final class OneThread {
         all = new Completion(send.record, send.tick, 0, null, "", null).before(all);
       }
     }
-    ended = Folds.shorten(all, null);
+    Completion shortened = Folds.shorten(all, null);
+    if (shortened != earlier) {
+      ended = shortened;
+    }
   }
 }

@@ -117,6 +117,10 @@ final class QueuedRuns {
   /** Takes the set-up of the next run. Its past is unknown if nobody was seen to give it. */
   @DontInline
   static @Nullable SetUp take(Object pool, Object task) {
+    boolean hasOnlyRoots = BY_TASK.isEmpty() || BY_TASK.get(task) == null;
+    if (hasOnlyRoots && (task instanceof ScheduledFuture || RootTasks.take(pool, task))) {
+      return null;
+    }
     SetUp[] found = new SetUp[1];
     boolean[] known = {true};
     change(

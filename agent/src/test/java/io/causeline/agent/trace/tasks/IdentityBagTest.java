@@ -2,9 +2,18 @@ package io.causeline.agent.trace.tasks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,5 +49,55 @@ class IdentityBagTest {
     }
     assertThat(counts).containsOnly(0);
     assertThat(bag.isSmall()).isTrue();
+  }
+
+  @Test
+  void eachObjectLeavesOnceWhileThreadsPassThemThroughAQueue() throws Exception {
+    IdentityBag bag = new IdentityBag();
+    BlockingQueue<Object> queue = new ArrayBlockingQueue<>(2000);
+    Callable<Boolean> giver =
+        () -> {
+          for (int left = 50_000; left > 0; left--) {
+            Object task = new Object();
+            if (left % 3 == 0) {
+              bag.addWeakly(task);
+            } else {
+              bag.add(task);
+            }
+            queue.put(task);
+          }
+          return true;
+        };
+    Callable<Boolean> taker =
+        () -> {
+          boolean right = true;
+          for (int left = 50_000; left > 0; left--) {
+            Object task = queue.take();
+            // A search in vain passes the whole line.
+            right &= bag.remove(task) && (left % 500 != 0 || !bag.remove(task));
+          }
+          return right;
+        };
+    ExecutorService threads = Executors.newCachedThreadPool();
+    for (Future<Boolean> right : threads.invokeAll(List.of(giver, giver, taker, taker))) {
+      assertThat(right.get()).isTrue();
+    }
+    threads.shutdown();
+  }
+
+  @Test
+  void whatHasLeftIsNotKeptAlive() {
+    IdentityBag bag = new IdentityBag();
+    Object[] values = {new Object(), new Object(), new Object()};
+    List<WeakReference<Object>> left =
+        List.of(new WeakReference<>(values[0]), new WeakReference<>(values[1]));
+    Stream.of(values).forEach(bag::add);
+    // The second leaves from the line, and the first from the tree.
+    assertThat(bag.remove(values[1]) && bag.remove(values[0])).isTrue();
+    values[0] = null;
+    values[1] = null;
+    System.gc();
+    assertThat(left).allMatch(reference -> reference.refersTo(null));
+    assertThat(bag.remove(values[2])).isTrue();
   }
 }

@@ -1,0 +1,30 @@
+# A root's queued tasks wait in a line
+
+**The problem.** The agent [keeps each task](../bugs/futures/close-1c-a-task-with-a-roots-hash.md) that a giver with no past has queued, to tell it from one that reached the queue unseen.
+That added 880 ns and 2 kB to a task of a long queue, against a target of 100 ns. Three fifths of the agent's samples were in the tree of `IdentityBag`, which hashed each task and copied a leaf at both ends.
+A tenth more went to a table of tasks with a past, in which each run made an entry, a weak key and three closures, and removed them again.
+
+**The decision.** Tasks mostly leave in the order in which they came. So the bag now has a line of chunks in front of its tree. Adding is one compare-and-set on a chunk, and removing the first is one on the front.
+A search that has to pass entries moves them to the tree, each once. So a priority queue, or a pool whose other givers have a past, costs what it did, and nothing is quadratic.
+The front and the tree change in one step, so an entry is never in both or in neither. A waiting task still takes four bytes, and no lock is taken.
+
+| Option | Why not |
+|---|---|
+| A mark in the task | Only futures have room. `execute` with a lambda would stay as slow |
+| A mark in the queue's node | Only one of the six queues has such nodes, and all its users would pay |
+| A line whose entries are taken out by a compare-and-set each | While one moves to the tree it is in both, so two runs could take it, and one pass for a root's |
+
+## What each change gave
+
+`QUEUED_TASK`, on two crowded cores; one or two JVMs each, beside the row before. Two JVMs of one build differ by 10%.
+
+| After | ns a task | Bytes |
+|---|---|---|
+| No agent | 154, 179 | 60 |
+| Nothing | 1,458 (0.8.0: 1,483) | 2,113 |
+| The line, and no entry in the table for a root's run | 506 | 105 |
+| `IdentityTable` keeps 64 entries at hand; an executor's past is stored only if it has changed | 441 to 522 | 105 |
+| A wrapper is known by its class word, with no test for an interface | 476, 477 | 105 |
+
+**Tests.** `IdentityBagTest` has two givers and two takers with searches in vain, and checks that what has left is not kept alive. `IdentityTableTest` compares the table with a map.
+`HeapIT`'s `longQueue` and `clearedUnseen` are unchanged.
