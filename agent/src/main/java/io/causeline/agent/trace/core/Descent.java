@@ -78,8 +78,13 @@ public final class Descent {
   }
 
   private void add(@Nullable Descent earlier, long record) {
-    for (int at = 0; earlier != null && at < earlier.count; at++) {
-      add(earlier.records[at]);
+    if (earlier != null && count == 0) {
+      count = earlier.count;
+      System.arraycopy(earlier.records, 0, records, 0, count);
+    } else if (earlier != null) {
+      for (int at = 0; at < earlier.count; at++) {
+        add(earlier.records[at]);
+      }
     }
     add(record);
   }
