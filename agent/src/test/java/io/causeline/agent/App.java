@@ -77,6 +77,7 @@ final class App implements AutoCloseable {
     command.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=off");
     command.add(lane(Integer.getInteger("lane-percent", 100)));
     command.add("-Dcauseline.test.generate-at-once=" + System.getProperty("generate", "true"));
+    command.add("-Dcauseline.test.check-standstills=true");
     command.add("-Dskip=" + System.getProperty("skip", ""));
     command.add("-Dcauseline.test.any-build=" + Boolean.getBoolean("any-build"));
     if (classPath.contains("agrona-2.")) {

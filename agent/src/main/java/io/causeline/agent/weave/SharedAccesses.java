@@ -16,6 +16,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LabelNode;
@@ -27,6 +28,11 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /** Shows {@link SharedState} each access to shared state in a class of a {@link JoiningLibrary}. */
 final class SharedAccesses {
+  private static final String OBJECT = Type.getDescriptor(Object.class);
+
+  /** The hooks that have a quicker form for a method's own object. */
+  private static final Set<String> TAKE_OWN_NOTE = Set.of("read", "write", "locked");
+
   private static final Site SIGNAL = new Site(0, SharedState.Signal.class);
   private static final Site DEMAND = new Site(0, SharedState.Demand.class);
 
@@ -41,6 +47,9 @@ final class SharedAccesses {
 
   /** Whether the method in hand can block. All that it reads is then what it has waited for. */
   private boolean blocks;
+
+  /** Whether that method can show the note of its own object, wherever it shows an access. */
+  private boolean hasOwnNote;
 
   private SharedAccesses(byte[] classFile, boolean signalsDirectly) {
     this.signalsDirectly = signalsDirectly;
@@ -104,6 +113,7 @@ final class SharedAccesses {
     int spare = method.maxLocals;
     int size = method.instructions.size();
     blocks = Stream.of(method.instructions.toArray()).anyMatch(SharedAccess::blocks);
+    hasOwnNote = isState && keepsThis(method);
     // A constructor may pass its object to nobody before it has called its parent's.
     boolean isMade = !method.name.equals(Hook.CONSTRUCTOR);
     ArrayDeque<TypeInsnNode> unmade = new ArrayDeque<>();
@@ -125,11 +135,27 @@ final class SharedAccesses {
     changed |= method.instructions.size() > size;
   }
 
+  /** Whether the first variable is the finished object everywhere, once any parent's is made. */
+  private boolean keepsThis(MethodNode method) {
+    for (AbstractInsnNode step : method.instructions) {
+      if (step instanceof FrameNode frame
+          ? frame.local.isEmpty() || !frame.local.get(0).equals(type.name)
+          : step instanceof VarInsnNode use && use.var == 0 && use.getOpcode() >= Opcodes.ISTORE) {
+        return false;
+      }
+    }
+    return (method.access & Opcodes.ACC_STATIC) == 0;
+  }
+
   /** With no {@code made}, the call is to the parent's constructor, or to another of its own. */
   private void showMaking(MethodNode method, MethodInsnNode call, @Nullable TypeInsnNode made) {
     if (made == null) {
       if (isState && method.name.equals(Hook.CONSTRUCTOR) && call.owner.equals(type.superName)) {
-        method.instructions.insert(call, call("made", new VarInsnNode(Opcodes.ALOAD, 0)));
+        InsnList noting = new InsnList();
+        noting.add(new VarInsnNode(Opcodes.ALOAD, 0));
+        noting.add(callOf("maker", "()" + OBJECT));
+        noting.add(noteAccess("(" + OBJECT + ")V"));
+        method.instructions.insert(call, noting);
       }
     } else if (made.getNext().getOpcode() == Opcodes.DUP
         && made.desc.equals(call.owner)
@@ -176,7 +202,7 @@ final class SharedAccesses {
   /**
    * A trampoline runs a task when its giver may have ended. Its queue lasts, so the task counts.
    */
-  private static void showBounce(MethodNode method, MethodInsnNode call) {
+  private void showBounce(MethodNode method, MethodInsnNode call) {
     if (call.name.matches("push|enqueue|run")) {
       String hook = call.name.equals("run") ? "read" : "write";
       method.instructions.insertBefore(call, call(hook, new InsnNode(Opcodes.DUP)));
@@ -217,7 +243,7 @@ final class SharedAccesses {
   }
 
   /** The JVM compiles no method that calls anything where an exception would leave a lock held. */
-  private static void showLocking(MethodNode method, AbstractInsnNode enter) {
+  private void showLocking(MethodNode method, AbstractInsnNode enter) {
     LabelNode held = new LabelNode();
     for (AbstractInsnNode next = enter.getNext(); next.getOpcode() < 0; next = next.getNext()) {
       for (TryCatchBlockNode block : method.tryCatchBlocks) {
@@ -261,15 +287,35 @@ final class SharedAccesses {
     return access == Opcodes.ACC_SYNCHRONIZED;
   }
 
-  private static InsnList call(String hook, AbstractInsnNode pushState) {
+  private InsnList call(String hook, AbstractInsnNode pushState) {
     InsnList code = new InsnList();
     code.add(pushState);
     code.add(hook(hook));
     return code;
   }
 
-  private static MethodInsnNode hook(String name) {
+  /** Calls a hook with the state, which is on the stack. */
+  private InsnList hook(String name) {
+    InsnList code = new InsnList();
+    if (hasOwnNote && TAKE_OWN_NOTE.contains(name)) {
+      // The compiler sees whether the two are the same, and which class has the note.
+      code.add(new VarInsnNode(Opcodes.ALOAD, 0));
+      code.add(new InsnNode(Opcodes.DUP));
+      code.add(noteAccess("()" + OBJECT));
+      code.add(callOf(name, "(" + OBJECT.repeat(3) + ")V"));
+    } else {
+      code.add(callOf(name, "(" + OBJECT + ")V"));
+    }
+    return code;
+  }
+
+  private MethodInsnNode noteAccess(String descriptor) {
+    return new MethodInsnNode(
+        Opcodes.INVOKEVIRTUAL, type.name, "causelineWrites", descriptor, false);
+  }
+
+  private static MethodInsnNode callOf(String hook, String descriptor) {
     String owner = Type.getInternalName(SharedState.class);
-    return new MethodInsnNode(Opcodes.INVOKESTATIC, owner, name, "(Ljava/lang/Object;)V", false);
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, owner, hook, descriptor, false);
   }
 }

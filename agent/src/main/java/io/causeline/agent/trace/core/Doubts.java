@@ -16,6 +16,7 @@ public final class Doubts {
   private final Frame frame;
   private @Nullable Visit pending;
   private @Nullable Visit own;
+  private @Nullable Standstill standstill;
 
   /** The date of the latest unknown past that the frame has recorded. */
   private long ownedUpTo = -1;
@@ -62,7 +63,7 @@ public final class Doubts {
   }
 
   /** A write by the frame as it is now. Its past grows only with a record, so one date will do. */
-  public Visit own() {
+  private Visit own() {
     long turn = ownTurn();
     long record = ownRecord();
     if (own == null || own.turn() != turn || own.record() != record || record < Stamp.NONE) {
@@ -71,6 +72,15 @@ public final class Doubts {
           new Visit(turn, record, isStep ? frame.traced : null, Node.recorder().unknownNow(), null);
     }
     return own;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It is made anew with its visit.
+  Standstill standstill() {
+    Visit now = own();
+    if (standstill == null || standstill.visit != now) {
+      standstill = new Standstill(now);
+    }
+    return standstill;
   }
 
   /** Demand orders nothing. Returns false if the frame was asking already. */
@@ -151,7 +161,7 @@ public final class Doubts {
     return giver == null ? frame.turn() : giver.turn;
   }
 
-  private long ownRecord() {
+  long ownRecord() {
     SetUp giver = givers();
     return giver == null ? frame.latestRecord() : giver.record;
   }

@@ -320,6 +320,7 @@ public final class Frame extends OwnCarrier {
 
   /** Goes on in another turn, or with 0 in a new one, and returns the one that it leaves. */
   public long swapTurn(long next) {
+    stack.mayChange();
     long left = turn;
     turn = next;
     return left;
@@ -611,6 +612,7 @@ public final class Frame extends OwnCarrier {
 
   /** Records whatever must come before the frame's next send or wait. */
   public void open() {
+    stack.mayChange();
     if (mode == Mode.ACTOR) {
       activation.open();
       recordLooks();

@@ -86,6 +86,7 @@ public final class Frames extends PersistenceLane {
   public boolean hasDoubted;
 
   private @Nullable Completion pastless;
+  private @Nullable Standstill withoutVisits;
   private int uses;
   private long lastTurn;
   private boolean inTask;
@@ -116,7 +117,38 @@ public final class Frames extends PersistenceLane {
   @DontInline // One copy of this serves all the hooks that a thread runs after it wakes.
   public static Frames withLane() {
     Frames own = listed();
-    return own != null ? own : find();
+    if (own == null) {
+      own = find();
+    }
+    own.mayChange();
+    return own;
+  }
+
+  /** Call it before the thread's past, or the frame on top, may change. */
+  @ForceInline
+  void mayChange() {
+    Standstill held = standstill;
+    if (held != null) {
+      held.heldBy = 0;
+      standstill = null;
+    }
+  }
+
+  Standstill hold(Standstill now) {
+    // Only a stack that is listed is found quickly enough.
+    if (listed() == this) {
+      now.heldBy = threadId;
+      standstill = now;
+    }
+    return now;
+  }
+
+  /** The standstill of this thread whenever its writes leave no visit. */
+  Standstill withoutVisits() {
+    if (withoutVisits == null) {
+      withoutVisits = new Standstill(null);
+    }
+    return withoutVisits;
   }
 
   /** The same, if it is in {@link #BY_THREAD}; otherwise null. */
@@ -340,6 +372,7 @@ public final class Frames extends PersistenceLane {
 
   @DontInline
   private void endTask() {
+    mayChange();
     if (state != 0) {
       buildFrames();
     }
@@ -366,6 +399,7 @@ public final class Frames extends PersistenceLane {
   }
 
   void setTop(Frame frame) {
+    mayChange();
     depth = frame.depth;
     if (frames[depth] != frame) {
       // A rule's method has used the stack since this frame was taken.
@@ -375,6 +409,7 @@ public final class Frames extends PersistenceLane {
 
   /** Takes this frame off the stack, with any above it. */
   void popThrough(Frame frame) {
+    mayChange();
     int top = depth;
     depth = frame.depth - 1;
     if (top > frame.depth) {

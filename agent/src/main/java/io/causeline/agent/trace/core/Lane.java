@@ -75,6 +75,9 @@ public abstract class Lane extends OpenStep {
   /** Lies beside the state, since each hook reads both. */
   final long threadId = Direct.threadId();
 
+  /** The one that holds, if any. Each hook reads this too. */
+  @Nullable Standstill standstill;
+
   /** See {@link CallSites#at}. */
   int outerSite;
 
