@@ -28,7 +28,9 @@ interface IdentityTree {
   /** Null if the value is not there. */
   default @Nullable IdentityTree without(Object value) {
     // An object's first hash takes a call into the JVM.
-    return this instanceof Leaf ? without(value, 0, 1) : without(value, System.identityHashCode(value), 1);
+    return this instanceof Leaf
+        ? without(value, 0, 1)
+        : without(value, System.identityHashCode(value), 1);
   }
 
   record Branch(IdentityTree clear, IdentityTree set) implements IdentityTree {
