@@ -51,6 +51,7 @@ public final class IdentityTable<V> {
   }
 
   /** Replaces a key's value atomically. Null stands for none. */
+  @SuppressWarnings("ReferenceEquality") // An older entry of the same key equals the fresh one.
   public @Nullable V update(Object key, UnaryOperator<@Nullable V> change) {
     for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
       entries.remove(gone);

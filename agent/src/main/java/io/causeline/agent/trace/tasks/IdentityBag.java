@@ -100,6 +100,7 @@ final class IdentityBag {
   }
 
   /** Removes the object once. False if it is not there. */
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new front.
   boolean remove(Object value) {
     while (true) {
       Front before = requireNonNull(front.get());
