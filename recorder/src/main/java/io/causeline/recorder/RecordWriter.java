@@ -348,12 +348,6 @@ public final class RecordWriter {
         : role.stepsCount || role.receive(message).watched();
   }
 
-  boolean readsFieldOf(ActorState actor, Object message) {
-    Recording current = recording;
-    return current != null
-        && current.appliedPlan().readerOf(actor).receive(message).fields().length > 0;
-  }
-
   /** The message itself if none of its fields is read. */
   Object snapshot(Context context, ActorState actor, Object message) {
     Recording current = recording;

@@ -142,9 +142,10 @@ public final class Recorder implements AutoCloseable {
     return recordWriter.watchesBeginning(actor, message);
   }
 
-  /** Whether a receive of this message would be recorded with a field. */
-  public boolean readsFieldOf(ActorState actor, Object message) {
-    return recordWriter.readsFieldOf(actor, message);
+  /** Whether any rule or {@code show} is installed. */
+  public boolean hasRules() {
+    Recording current = recordWriter.recording();
+    return current != null && !current.appliedPlan().noRules;
   }
 
   /** Whether a rule names the send of this message, if the framework has made it. */

@@ -168,7 +168,6 @@ public final class Activation {
       }
     } else {
       opening.presumeHandled(false);
-      traced().stashedLast = true;
       Stamps.copy(frame, place);
       stashed = place;
       stashedAs = null;
@@ -667,7 +666,6 @@ public final class Activation {
   private void recordStep() {
     Object payload = Objects.requireNonNull(frame.payload);
     opening.confirmStep();
-    traced().noteHandled();
     owed = Owed.NOTHING;
     reached();
     recordPostponed();

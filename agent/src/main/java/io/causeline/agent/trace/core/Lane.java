@@ -413,7 +413,6 @@ public abstract class Lane extends OpenStep {
       buildFrames();
       return false;
     }
-    actor().noteHandled();
     actor().noteReached(stepId(), stepBits(actor()));
     return true;
   }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The record with which a frame's start or step begins, while it is not known what it should say.
- * If its time may matter, it is written at once under a {@link Hold}, and decided later. Otherwise
- * it is a {@link DeferredRecord}, which leaves no record if the message is stashed.
+ * The application's code may hang, and a trial may name any start or receive. So the record is
+ * written at once under a {@link Hold}, and decided later. Where the framework itself will stash the
+ * message, it is a {@link DeferredRecord}, which then leaves no record.
  */
 final class Opening {
   private final Frame frame;
@@ -34,7 +35,7 @@ final class Opening {
     if (held) {
       return;
     }
-    held = runsNow && Node.recorder().watchesBeginning(traced(), null);
+    held = runsNow && Node.recorder().hasRules();
     if (held) {
       long spawn = prepareStart(frame.context);
       Node.recorder().openStart(frame.context, traced(), spawn, traced().tick);
@@ -47,8 +48,11 @@ final class Opening {
     if (held) {
       held = false;
       traced().started = true;
-      if (traced().identity != 0) {
+      if (traced().identity != 0 && Node.recorder().watchesBeginning(traced(), null)) {
         closeStart();
+      } else if (traced().identity != 0) {
+        // It has done nothing yet, so no rule misses anything if its start has left already.
+        Node.recorder().closeStart(frame.context, traced());
       }
     } else {
       deferred.beginPaying();
@@ -74,25 +78,17 @@ final class Opening {
   static boolean isHeld(TracedActor traced, Object message) {
     // A record is tentative, or waits for its kind, but not both.
     return !traced.hasUntoldKind()
-        && (isAlwaysHeld(traced) || (traced.mayStash && mayBeJudged(traced, message)));
+        && (isAlwaysHeld(traced)
+            || (traced.mayStash && Node.recorder().watchesBeginning(traced, message)));
   }
 
   /**
-   * A handler may hang, and a trial may name a receive whose key is shown. An actor that awaits its
-   * journal will most likely stash the message without running one.
-   */
-  private static boolean mayBeJudged(TracedActor traced, Object message) {
-    return (traced.writing == null && Node.recorder().readsFieldOf(traced, message))
-        || Node.recorder().watchesBeginning(traced, message);
-  }
-
-  /**
-   * The same whatever the message. Any typed actor may make a stash and fill it at once. A
-   * tentative step costs less than a deferred, unless it is withdrawn.
+   * The same whatever the message. Any typed actor may make a stash and fill it at once. One that
+   * awaits its journal stashes the message without running its handler.
    */
   @ForceInline
   static boolean isAlwaysHeld(TracedActor traced) {
-    return traced.typed && !(traced.mayStash && traced.isLikelyToStash());
+    return traced.mayStash ? traced.writing == null : traced.typed;
   }
 
   /** Takes over a step that has its record, and returns the hold that a tentative one needs. */

@@ -128,9 +128,6 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Whether a step must wait to be recorded until it is known not to be stashed. */
   public boolean mayStash;
 
-  /** Whether it has stashed a message, or made a stash, since it last handled one. */
-  public boolean stashedLast;
-
   /** Null unless it is persistent. */
   public @Nullable JournalPlace journal;
 
@@ -277,16 +274,6 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   public void noteStash() {
     mayStash = true;
-    stashedLast = true;
-  }
-
-  public void noteHandled() {
-    stashedLast = false;
-  }
-
-  /** A guess that decides only how the next step is recorded; see {@code Opening}. */
-  public boolean isLikelyToStash() {
-    return stashedLast || writing != null;
   }
 
   public OwnCarrier placeOfWrite() {

@@ -17,29 +17,25 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpeningTest {
   @Test
   void withAShowTheStepOfAnActorWithAStashIsWrittenBeforeItsHandlerCanHang() {
-    assertThat(recordsWhileItHandles(List.of("id")))
+    assertThat(recordsWhileItHandles(List.of("id"), false))
         .containsExactly(RecordKind.ROOT, RecordKind.TENTATIVE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "trial-misses-a-hung-handler-with-no-key",
-      withExceptions = AssertionError.class)
   void soItIsWithNoShow() {
-    assertThat(recordsWhileItHandles(List.of())).contains(RecordKind.TENTATIVE);
+    assertThat(recordsWhileItHandles(List.of(), false)).contains(RecordKind.TENTATIVE);
   }
 
   @Test
   void theFrameworksSendIsWrittenThoughTheStepIsStillOwed() {
-    assertThat(recordsWhileItHandles(List.of())).containsExactly(RecordKind.ROOT);
+    assertThat(recordsWhileItHandles(List.of(), true)).containsExactly(RecordKind.ROOT);
   }
 
-  private static List<RecordKind> recordsWhileItHandles(List<String> shown) {
+  private static List<RecordKind> recordsWhileItHandles(List<String> shown, boolean awaitsJournal) {
     var named = List.of(new Capture(EventKind.SEND, null, "Load", List.of()));
     var plan = new CapturePlan(1, shown, List.of(), List.of(), List.of(), named);
     Transcript shipped = new Transcript();
@@ -51,6 +47,7 @@ class OpeningTest {
     Frame.leave(spawning);
     traced.identify(OpeningTest.class);
     traced.noteStash();
+    traced.writing = awaitsJournal ? new Load(0) : null;
     stasher.causelineHold(traced);
     Envelope letter = new Envelope(new Load(1));
     letter.causelineCarry(Stamp.NONE, Stamps.NO_PAST, letter.causelineMessage());
