@@ -53,6 +53,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -438,8 +439,8 @@ public final class Engine {
   }
 
   /** As {@link KeyOwner#noteSuspects}. */
-  public void noteSuspects(int partition, SuspectedTriggers triggers) {
-    ownerOf(partition).keys.noteSuspects(partition, triggers);
+  public OptionalLong noteSuspects(int partition, SuspectedTriggers triggers) {
+    return ownerOf(partition).keys.noteSuspects(partition, triggers);
   }
 
   /** Makes a monitor go on at a time, as if the logs had dropped all that it has not yet taken. */

@@ -7,16 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Suspects that are in no checkpoint are cleared by the next owner, which reads the ledger. */
 class SuspectsAtTakeoverTest {
+  private static final IntPredicate ONE_PARTITION =
+ key -> Keys.partition("paid", List.of((long) key)) == 0;
+
   private final Scene scene;
 
   SuspectsAtTakeoverTest() throws RuleException {
@@ -71,11 +79,52 @@ class SuspectsAtTakeoverTest {
     assertThat(scene.suspects()).isEmpty();
   }
 
+  @Test
+  void theOwnerAfterNextAsksForThoseThatNoCheckpointHadRoomFor() {
+    suspectCorrectFlows(17_000, ONE_PARTITION);
+    scene.pass(ofSeconds(40));
+    scene.checkpoint(true);
+
+    scene.restartMonitors();
+    var recent = new SuspectedTriggers(List.of(), Times.micros(scene.now()) - 3 * Timing.PROMISE);
+    var all = new SuspectedTriggers(scene.suspects().stream().map(Report::trigger).toList());
+    List<Integer> asking = new ArrayList<>();
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      scene.engine.awaitSuspects(partition);
+      if (scene.engine.noteSuspects(partition, recent).isPresent()) {
+        asking.add(partition);
+      }
+    }
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(10));
+    asking.forEach(partition -> assertThat(scene.engine.noteSuspects(partition, all)).isEmpty());
+    scene.pass(ofSeconds(1));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(17_000);
+    assertThat(scene.suspects().size()).isZero();
+  }
+
+  @Test
+  void soDoesAnOwnerClearMoreThanItRemembersWithNoTakeover() {
+    suspectCorrectFlows(17_000, ONE_PARTITION);
+
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(17_000);
+    assertThat(scene.suspects().size()).isZero();
+  }
+
   private void suspectCorrectFlows(int flows) {
-    for (int flow = 1; flow <= flows; flow++) {
+    suspectCorrectFlows(flows, key -> true);
+  }
+
+  private void suspectCorrectFlows(int flows, IntPredicate keys) {
+    int count = 0;
+    for (int flow : IntStream.iterate(1, it -> it + 1).filter(keys).limit(flows).toArray()) {
       var ack = scene.west.start("Payment", flow).wakes().sends(new Ack(flow));
       scene.east.start("Dock", flow).receives(ack).sends(new Release(flow));
-      if (flow % 500 == 0) {
+      if (++count % 500 == 0) {
         scene.pass(ofMillis(100));
       }
     }

@@ -449,7 +449,7 @@ final class TriggerLifecycle {
       return;
     }
     ShownSuspects suspects = key.scope.suspects;
-    if (suspects.remove(suspectCode(trial, partner), trial.record)) {
+    if (suspects.remove(suspectCode(trial, partner), trial.record, trial.clock)) {
       key.scope.output.cleared.add(evidence.reportId(key.withValues(trial), partner));
     } else if (suspects.isUnread(key.moment.previousFrontier())) {
       suspects.heldWhileUnread(trial.record, evidence.reportId(key.withValues(trial), partner));

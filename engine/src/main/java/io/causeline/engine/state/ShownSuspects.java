@@ -1,11 +1,17 @@
 package io.causeline.engine.state;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
@@ -15,7 +21,12 @@ import java.util.stream.LongStream;
 public final class ShownSuspects {
   private static final int KEPT_MAX = 16_384;
 
-  private final LongLinkedOpenHashSet codes = new LongLinkedOpenHashSet(0);
+  /** With each, its trigger's clock, or 0 if it was restored and so the ledger is read for it. */
+  private final Long2LongLinkedOpenHashMap codes = new Long2LongLinkedOpenHashMap(0);
+
+  /** Any trigger up to this clock may have a suspect whose code had no room. */
+  private long forgottenThrough;
+
   private SuspectedTriggers stored = SuspectedTriggers.NONE;
 
   /** While the ledger is being read, the time through which an earlier owner may have judged. */
@@ -32,10 +43,14 @@ public final class ShownSuspects {
 
   public synchronized void add(long code, long triggersClock) {
     latestShown = Math.max(latestShown, triggersClock);
+    keep(code, triggersClock);
+  }
+
+  private void keep(long code, long triggersClock) {
     hasHadAny = true;
-    codes.add(code);
+    codes.put(code, triggersClock);
     if (codes.size() > KEPT_MAX) {
-      codes.removeFirstLong();
+      forgottenThrough = Math.max(forgottenThrough, codes.removeFirstLong());
     }
   }
 
@@ -45,17 +60,20 @@ public final class ShownSuspects {
       return false;
     }
     synchronized (this) {
-      return clock <= latestShown || codes.contains(trigger) || stored.contains(trigger);
+      return clock <= latestShown || codes.containsKey(trigger) || stored.contains(trigger);
     }
   }
 
   public synchronized boolean has(long code) {
-    return codes.contains(code);
+    return codes.containsKey(code);
   }
 
   /** Whether it may have been shown. A trigger's record stays, for its other clauses. */
-  public synchronized boolean remove(long code, long trigger) {
-    return codes.remove(code) || codes.contains(trigger) || stored.contains(trigger);
+  public synchronized boolean remove(long code, long trigger, long clock) {
+    return codes.keySet().remove(code)
+        || codes.containsKey(trigger)
+        || stored.contains(trigger)
+        || clock <= forgottenThrough;
   }
 
   /** Says that {@link #takeStored} will follow. */
@@ -73,22 +91,39 @@ public final class ShownSuspects {
     heldWhileUnread.add(new Held(trigger, suspect));
   }
 
-  /** Returns the ids to clear for the triggers that have been found to hold meanwhile. */
-  public synchronized List<String> takeStored(SuspectedTriggers triggers) {
-    List<Held> held = heldWhileUnread;
-    heldWhileUnread = new ArrayList<>();
-    unreadThrough = Long.MIN_VALUE;
+  /**
+   * What a reading of the ledger has settled.
+   *
+   * @param cleared the suspects of the triggers that have been found to hold meanwhile
+   * @param nextFrom the time from which it must be read once more, if this did not go back enough
+   */
+  public record Taken(List<String> cleared, OptionalLong nextFrom) {}
+
+  /** {@code checksLateFrom} is the earliest time that late checking may yet judge again. */
+  public synchronized Taken takeStored(SuspectedTriggers triggers, long checksLateFrom) {
+    Map<Boolean, List<Held>> byStored =
+        heldWhileUnread.stream().collect(partitioningBy(it -> triggers.contains(it.trigger)));
     stored = triggers;
     if (triggers.newest(1).findAny().isPresent()) {
       hasHadAny = true;
     }
-    return held.stream().filter(it -> triggers.contains(it.trigger)).map(Held::suspect).toList();
+    // A verdict may have waited, so its suspect can be older than the time that judged it.
+    long needed = Math.max(0, checksLateFrom - Timing.PROMISE);
+    boolean isEnough = checksLateFrom == Long.MAX_VALUE || triggers.from <= needed;
+    heldWhileUnread = new ArrayList<>(isEnough ? List.of() : requireNonNull(byStored.get(false)));
+    unreadThrough =
+        isEnough
+            ? Long.MIN_VALUE
+            : Math.min(unreadThrough - Timing.PROMISE, triggers.from) + Timing.PROMISE;
+    return new Taken(
+        requireNonNull(byStored.get(true)).stream().map(Held::suspect).toList(),
+        isEnough ? OptionalLong.empty() : OptionalLong.of(needed));
   }
 
   /** The ledger's are those of all partitions, so they get half of the room that is left. */
   public synchronized void write(ByteWriter out) {
     long[] all =
-        LongStream.concat(stored.newest((KEPT_MAX - codes.size()) / 2), codes.longStream())
+        LongStream.concat(stored.newest((KEPT_MAX - codes.size()) / 2), codes.keySet().longStream())
             .toArray();
     out.varint(latestShown).varint(all.length).words(all, 0, all.length);
   }
@@ -104,10 +139,10 @@ public final class ShownSuspects {
   }
 
   /** It keeps those that it has. */
-  public void read(ByteReader in) {
-    long latest = in.varint();
+  public synchronized void read(ByteReader in) {
+    latestShown = Math.max(latestShown, in.varint());
     LongStream.of(Messages.words(in))
-        .filter(code -> !stored.contains(code))
-        .forEach(code -> add(code, latest));
+        .filter(code -> !stored.contains(code) && !codes.containsKey(code))
+        .forEach(code -> keep(code, 0));
   }
 }

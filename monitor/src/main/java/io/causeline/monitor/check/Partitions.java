@@ -14,6 +14,7 @@ import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -117,8 +118,9 @@ final class Partitions {
       if (shown != null && shown.triggers().isCompletedExceptionally()) {
         partition.suspects = suspects.read(situation.now());
       } else if (shown != null && shown.triggers().isDone() && engine.holds(partition.number)) {
-        engine.noteSuspects(partition.number, shown.triggers().join());
-        partition.suspects = null;
+        OptionalLong from = engine.noteSuspects(partition.number, shown.triggers().join());
+        partition.suspects =
+            from.isPresent() ? suspects.readFrom(from.getAsLong(), situation.now()) : null;
       }
     }
   }

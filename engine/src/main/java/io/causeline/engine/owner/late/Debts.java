@@ -58,6 +58,11 @@ public final class Debts {
     return Collections.unmodifiableList(snapshots);
   }
 
+  /** The earliest time that a late pass may judge again, or {@link Long#MAX_VALUE}. */
+  public long earliestTime() {
+    return isEmpty() ? Long.MAX_VALUE : Slices.firstMicro(snapshots.get(0).slice);
+  }
+
   public Stream<Debt> all() {
     return Stream.concat(notWaiting(), waiting.values().stream());
   }
