@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """The readers' certificate is revoked after the backup. It must still be refused after a restore.
 
+With `elsewhere`, the admin who restores has another folder than the one who revoked.
 CONTROL=1 revokes before the backup."""
 
+import shutil
 import sys
 import time
 
@@ -33,6 +35,9 @@ with SecureRig() as rig:
     if not CONTROL:
         revoke()
     rig.lose_all_disks()
+    if "elsewhere" in sys.argv:
+        shutil.rmtree(rig.keys / "admin")
+        rig.hand_out("admin")
     rig.restore(2)
     works = may_read()
 print("The revoked certificate", "works again" if works else "is refused")

@@ -17,7 +17,7 @@ class ExitIT {
   static void play() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
       result = App.run(List.of(App.agent(monitor, "node")), "ExitApp");
-      records = monitor.records();
+      records = monitor.recordsThoughUndecided();
     }
     assertThat(records.losses()).isEmpty();
   }
@@ -31,8 +31,9 @@ class ExitIT {
 
   @Test
   void whatIsUnderWayIsRecordedUnlessItWasStashed() {
-    assertThat(stepsOf("blocked")).hasSize(1);
-    assertThat(stepsOf("exiting")).hasSize(1);
+    assertThat(records.of(RecordKind.TENTATIVE))
+        .map(Entry::actorId)
+        .containsExactlyInAnyOrder("blocked", "exiting");
     assertThat(stepsOf("stashing")).isEmpty();
     assertThat(records.of(RecordKind.START)).map(Entry::actorId).contains("unborn");
   }

@@ -77,10 +77,16 @@ final class FakeMonitor implements AutoCloseable {
 
   /** Everything that has been sent. Call it after the applications have exited. */
   Records records() throws InterruptedException {
+    Records records = recordsThoughUndecided();
+    nodes.values().forEach(node -> Settled.requireOutcomes(node.transcript()));
+    return records;
+  }
+
+  /** The same, for applications that exit while a handler may yet stash its message. */
+  Records recordsThoughUndecided() throws InterruptedException {
     for (Thread reader : readers) {
       reader.join();
     }
-    nodes.values().forEach(node -> Settled.requireOutcomes(node.transcript()));
     return recordsSoFar();
   }
 

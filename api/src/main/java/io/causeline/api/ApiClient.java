@@ -592,13 +592,18 @@ public final class ApiClient {
 
   /** Tells every monitor that answers to stop waiting for the lost ones. Returns those told. */
   public List<URI> recoverWithout(List<String> lost) {
+    return recoverWithout(lost, List.of());
+  }
+
+  /** The same, with revocations that the monitors' disks may lack. */
+  public List<URI> recoverWithout(List<String> lost, List<Revocation> revoked) {
     List<URI> told = new ArrayList<>();
     List<Refusal> refusals = new ArrayList<>();
     for (URI monitor : connection.monitors()) {
       try {
         long outage = number(connection.ask(monitor, "/api/v1/outage", null, READ_TIMEOUT));
         var request =
-            new Connection.Post(new Requests.Recover(lost), Long.toString(outage), headers);
+            new Connection.Post(new Requests.Recover(lost, revoked), Long.toString(outage), headers);
         connection.ask(monitor, "/api/v1/monitors/recover", request, WRITE_PATIENCE);
         told.add(monitor);
       } catch (Refusal refusal) {

@@ -11,8 +11,8 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +62,12 @@ public record Caller(
   }
 
   /** Throws if the certificate has expired, or is or may have been revoked. */
-  public void requireValid(Set<String> revoked, Lineage lineage) {
+  public void requireValid(Predicate<String> isRevoked, Lineage lineage) {
     // A generation is the wall clock's time at the recovery, and certificates have whole seconds.
     long restored = TimeUnit.MILLISECONDS.toSeconds(lineage.generation());
     if (expires.isBefore(Instant.now())) {
       throw Refusal.forbidden("this certificate has expired");
-    } else if (serial != null && revoked.contains(serial)) {
+    } else if (serial != null && isRevoked.test(serial)) {
       throw Refusal.forbidden("this certificate has been revoked");
     } else if (personSince != null && personSince.getEpochSecond() < restored) {
       throw Refusal.forbidden(

@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.causeline.ledger.Revocation;
 import io.causeline.wire.ContainerRun;
 import io.causeline.wire.Origin;
@@ -68,7 +70,7 @@ public final class Requests {
 
   public record Replace(String name, String with) {}
 
-  public record Recover(List<String> lost) {}
+  public record Recover(List<String> lost, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Revocation> revoked) {}
 
   public record DeleteReports(List<String> ids) {}
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
+import io.causeline.ledger.Revocation;
+import java.time.Instant;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
@@ -154,6 +156,23 @@ class AuditTest {
       assertThat(again.ledger().archive().audit(null, Long.MAX_VALUE, 9))
           .map(AuditEntry::by)
           .containsExactly("ana");
+    }
+  }
+
+  @Test
+  void aRevocationThatComesWithARecoveryHoldsAtOnceAndOutlastsARestart(@TempDir Path other)
+      throws Exception {
+    try (TestMonitor first = new TestMonitor(other, List.of())) {
+      var expires = Instant.now().plusSeconds(3600);
+      first.ledger().revokeOnceReady(List.of(new Revocation("3f2a", "causeline-reader", expires)));
+      assertThat(first.ledger().isRevoked("3f2a")).isTrue();
+    }
+    try (TestMonitor again = new TestMonitor(other)) {
+      assertThat(again.ledger().isRevoked("3f2a")).isTrue();
+      while (again.ledger().view().storage().revoked().isEmpty()) {
+        Thread.sleep(20);
+      }
+      assertThat(again.ledger().view().storage().revoked()).containsExactly("3f2a");
     }
   }
 

@@ -6,7 +6,6 @@ import io.causeline.ledger.Lineage;
 import io.causeline.wire.protocol.Credentials;
 import io.netty.pkitesting.CertificateBuilder;
 import java.time.Instant;
-import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,7 +48,7 @@ class RestoredCertificatesTest {
 
   private static boolean passes(Caller caller, Lineage lineage) {
     try {
-      caller.requireValid(Set.of(), lineage);
+      caller.requireValid(serial -> false, lineage);
       return true;
     } catch (Refusal refusal) {
       return false;

@@ -122,6 +122,12 @@ public interface Ledger extends Changes, AutoCloseable {
    */
   void note(Author author, String action, String detail);
 
+  /** Stores these likewise. This monitor refuses them at once. */
+  void revokeOnceReady(List<Revocation> certificates);
+
+  /** Whether this monitor is to refuse the certificate with this serial number. */
+  boolean isRevoked(String serial);
+
   /** The number of the latest change, for a {@link Basis}. It blocks as a read does. */
   long latestChange();
 

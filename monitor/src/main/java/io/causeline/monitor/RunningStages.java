@@ -109,7 +109,7 @@ final class RunningStages implements AutoCloseable {
               workers.sparePool("studies"));
       studies = new Studies(stages.around, stories, means);
       String host = config.bindHost();
-      sockets.refuseAgents(serial -> ledger.view().storage().revoked().contains(serial));
+      sockets.refuseAgents(ledger::isRevoked);
       AgentConnection.listen(sockets, host, config.self().agentPort(), stages.intake());
       network.listen(host, config.self().peerPort(), receiver(stages));
       sockets.repeat(

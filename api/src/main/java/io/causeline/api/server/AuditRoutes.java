@@ -8,9 +8,10 @@ import io.causeline.api.Requests;
 import io.causeline.api.SetFile;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.View;
+import io.causeline.ledger.Revocation;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The paths for the record of changes, and for revoking certificates. */
@@ -47,15 +48,19 @@ final class AuditRoutes {
     Caller caller = Caller.of(http);
     Runnable check =
         () -> {
-          View.Storage stored = ledger.unconfirmed().storage();
-          caller.requireValid(stored.revoked(), stored.lineage());
+          caller.requireValid(ledger::isRevoked, ledger.unconfirmed().storage().lineage());
         };
     check.run();
     Guard.checkWhileItLasts(http, check);
   }
 
   private static CompletableFuture<?> revoke(Context http, Requests.Revoke request, Changes to) {
-    for (var certificate : request.certificates()) {
+    requireRevocable(http, request.certificates());
+    return to.revoke(request.certificates());
+  }
+
+  static void requireRevocable(Context http, List<Revocation> certificates) {
+    for (Revocation certificate : certificates) {
       Caller.checked("a name", certificate.name());
       if (!certificate.serial().matches("0|[1-9a-f][0-9a-f]{0,63}")) {
         throw Refusal.badInput(
@@ -64,6 +69,5 @@ final class AuditRoutes {
         throw Refusal.badInput("a certificate cannot revoke itself; use another admin's");
       }
     }
-    return to.revoke(request.certificates());
   }
 }

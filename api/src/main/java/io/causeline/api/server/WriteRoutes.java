@@ -113,7 +113,11 @@ final class WriteRoutes {
     Author author = Caller.authorOf(http);
     author.requireToOwn(null);
     long outage = numbers(http, "outage", Set.of(1))[0];
-    List<String> lost = body(http, Requests.Recover.class).lost();
+    Requests.Recover request = body(http, Requests.Recover.class);
+    List<String> lost = request.lost();
+    AuditRoutes.requireRevocable(http, request.revoked());
+    // They come first, so that the cluster never serves without them.
+    ledger.revokeOnceReady(request.revoked());
     answer(http, ledger.recoverWithout(lost, outage));
     ledger.note(
         author, "monitors recover", lost.isEmpty() ? "" : "without " + String.join(", ", lost));

@@ -52,6 +52,12 @@ public class ClusterOptions {
     return credentials == null ? null : RoleFolder.ofAgent(credentials);
   }
 
+  /** The folder that {@link #client} uses; null for a cluster without TLS. */
+  @Nullable
+  public Path ownCredentials() throws IOException {
+    return dir == null ? credentials : local(dir).credentials(Access.ADMIN);
+  }
+
   @Nullable
   public Path localHashKey() throws IOException {
     return dir == null ? null : local(dir).hashKey();

@@ -45,7 +45,20 @@ public final class RevokeCommand implements Callable<Integer> {
     }
     cluster.client().revoke(certificates);
     certificates.forEach(it -> Out.line(Text.safe("Revoked " + it.serial() + " of " + it.name())));
+    keep(certificates);
     return Exit.OK;
+  }
+
+  private void keep(List<Revocation> certificates) throws IOException {
+    Path folder = cluster.ownCredentials();
+    try {
+      if (folder != null) {
+        KeptRevocations.add(folder, certificates);
+      }
+    } catch (IOException e) {
+      System.err.println(
+          Text.safe("warning: cannot note that in " + folder + ", so repeat it after a restore"));
+    }
   }
 
   private List<Path> files() throws IOException {

@@ -5,6 +5,7 @@ import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Revocation;
@@ -162,6 +163,16 @@ abstract class UnusedLedgerParts implements Ledger {
   @Override
   public long outage() {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void revokeOnceReady(List<Revocation> certificates) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isRevoked(String serial) {
+    return false;
   }
 
   @Override

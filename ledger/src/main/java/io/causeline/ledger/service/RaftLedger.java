@@ -11,6 +11,7 @@ import io.causeline.ledger.LedgerSizes;
 import io.causeline.ledger.LedgerThread;
 import io.causeline.ledger.OvertakenException;
 import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Series;
 import io.causeline.ledger.SetCompiler;
@@ -276,6 +277,18 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public void note(Author author, String action, String detail) {
     notes.add(new Command.Noted(author, action, detail));
+  }
+
+  @Override
+  public void revokeOnceReady(List<Revocation> certificates) {
+    if (!certificates.isEmpty()) {
+      notes.add(new Command.Revoke(certificates));
+    }
+  }
+
+  @Override
+  public boolean isRevoked(String serial) {
+    return notes.revokes(serial) || unconfirmed().storage().revoked().contains(serial);
   }
 
   @Override
