@@ -20,7 +20,8 @@
 | **Take the newest pieces out of the index, and read them again when checking nears** | Each is read from disk once more. A story of that time finds its records missing |
 
 A shelved slice counts as loading, as after a restart, so its owner waits and a peer that fetches it is told to ask again. Pieces that span slices stay in the index, since they vouch for other slices.
-Only time that no partition has reached is shelved. Otherwise the partitions that keep up would lose their searches for the sake of one that does not.
+Time that no partition has reached is shelved first, since the partitions that keep up may search the rest.
+But [the time between quick and slow partitions follows](../bugs/gaps/full-index-beside-a-quick-partition.md), where the oldest would otherwise be dropped.
 
 ## A holder that calls a piece too old
 
@@ -45,4 +46,4 @@ With an index for under about 20 s, the read-ahead and a takeover's replay alone
 
 - A backlog beyond both sizes is still dropped, under a gap. So is one beyond `--log-size` on a disk that is nearly full.
 - A log that is full drops its copy though another monitor, which is none of that slice's holders, has room. Such a slice is lost only if all three holders are full.
-- If one partition keeps up and another falls behind by the whole index, the latter's time is dropped (full-index-beside-a-quick-partition). Shelving the middle would need searches that read a shelf.
+- Each partition keeps 16 s around it in the index. If they are spread over more than twice what it holds, the slowest one's time is still dropped.

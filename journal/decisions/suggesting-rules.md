@@ -60,5 +60,4 @@ A step that rightly needs only one of the answers, or takes the first that comes
 
 - It proposes no rule about counts, duplicates or dead letters.
 - At the reference load, about 40% of the triggers that look far back were unchecked in the scoring.
-- `map` shows neither an ask's reply nor dead letters.
-- `catalog` lists "Main starts" for a class that only encloses actors.
+- A race can be proposed the wrong way round, and no reading of traffic can prevent that. In `leases`, `GiveBack` always wins, and must wait for `Saved`. A program whose lease must be given back before the save has the same records, and the other rule.

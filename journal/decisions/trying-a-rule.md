@@ -87,7 +87,7 @@ Writing only for rules that look far is the first thing to try. Other work on th
 
 - No verifier judges trials. `BlindspotsTest` and `EquivalentRulesTest` compare them with the live engine.
 - `--for` was run on real monitors just once, by hand, with two of five killed.
-- A start that no installed rule names can have the time of its set-up's first send or end, and so can a receive with no shown field. A reply inside `allOf` may have no receive at all.
+- A reply inside `allOf` may have no receive at all.
 - Editing the clause that covers a send makes that send's past unavailable.
 - A suspect just after a `show` was installed asked whether its pattern was misspelt. The command and the page now say that the gap may have hidden the matches.
 - Searches beyond two minutes go to the trial's own small archive. Under heavy load that holds only seconds, so those are gaps.

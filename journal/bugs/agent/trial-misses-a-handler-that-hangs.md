@@ -10,8 +10,8 @@
 
 We first did so for every message. A handler that still runs at a clean exit then stays undecided, where `ExitIT` demands its step, and those who try no rules would pay for it.
 
-**Still open.** If no field of its message is recorded, a trial of a receive that no rule names can still miss such a handler. So can a trial of a `starts` whose set-up hangs.
+That left messages with no shown field, and starts. [They are written first too now](trial-misses-a-hung-handler-with-no-key.md).
 
-**Test.** `OpeningTest.withAShowTheStepOfAnActorWithAStashIsWrittenBeforeItsHandlerCanHang`, and the find of this name. `OpeningTest.soItIsWithNoShow` is expected to fail.
+**Test.** `OpeningTest.withAShowTheStepOfAnActorWithAStashIsWrittenBeforeItsHandlerCanHang`, and the find of this name.
 
 **Cost.** With a shown field, a message that is stashed leaves one blank record, and one that is handled takes the short path. Neither was measured.

@@ -27,8 +27,6 @@ since the backups copy it later.
 
 **Cost.** While a slow reading lasts, the replay works out an id for each trigger that holds, and keeps it.
 
-A second takeover can still miss some: if it comes before the reading is done, or over 30 s later and only a checkpoint has them. That carries about 8,000. A suspect that is missed stays under its gap, and is never a report.
-
 **Tests.** `SuspectsAtTakeoverTest`, `StoredSuspectsTest` and the second case of the test above, each seen failing with its part of the fix taken out.
 
 ## core-6-twice: the next owner died before it had read them
@@ -37,3 +35,18 @@ Its checkpoint was past the triggers that had held, and lacked their ids. It now
 They are not in a snapshot for late checking, which would bring them back after the reading. The case of `SuspectsAtTakeoverTest` had been expected to fail.
 
 Deriving the clearing from [coverage](../../decisions/coverage-is-the-fact.md) would have done away with the reading. But "no report, and none left" is also true of a violation whose report a full disk has refused.
+
+## core-6-old: suspects beyond the reading, and beyond memory
+
+**Found by** reading the above. Two bounds were left, and each kept correct flows as suspects for good.
+
+| A suspect stayed if | Fix |
+|---|---|
+| It was over 30 s old at a takeover, and the checkpoint had had no room for it or came before a late pass showed it | The partition knows from when late checking may judge again. If that is before the reading began, it has the ledger read once more from there |
+| Its partition had shown 16,384 others since, as on a hot key. That takes no takeover | The partition notes the latest trigger whose code it has forgotten, and clears every trigger up to that one which holds |
+
+Writing all suspects into each checkpoint lost on paper: the ledger's are those of all partitions, so a million would take 8 MB in each of 60.
+
+**Cost.** A takeover during a silence of over 20 s reads that silence's suspects once more, in the background. A partition that overflows writes an id for each trigger that its late pass finds held. Neither was measured. No format changed.
+
+**Tests.** Two cases of `SuspectsAtTakeoverTest`.

@@ -8,7 +8,7 @@
 
 **Fix.** After a recovery that may have lost entries, the API refuses every person's certificate that was issued before it. That needs nothing stored: the lineage has the recovery's time, and a certificate has its own. `causeline credentials` dates certificates back by a day, which is added again.
 
-**Tools' and agents' certificates are spared.** Refusing them would lock out the operator who is restoring, and every running application. Two runs leave the same backup, one with such a revocation and one without, so a monitor cannot tell them apart. The manual says to repeat those, and `lab/finds/run restore-undoes-a-tools-revocation` shows what is left.
+**Tools' and agents' certificates are spared.** Refusing them would lock out the operator who is restoring, and every running application. Two runs leave the same backup, one with such a revocation and one without, so a monitor cannot tell them apart. So [the admin's folder keeps those](restore-undoes-a-tools-revocation.md).
 
 **Cost.** People need new certificates after a restore. With another authority, so does a tool whose name is not `causeline-reader` or `causeline-admin`.
 

@@ -4,7 +4,7 @@ import java.util.concurrent.Semaphore
 import java.util.concurrent.TimeUnit.SECONDS
 import org.apache.pekko.actor.{AbstractActor, ActorSystem, Props}
 import org.apache.pekko.actor.typed.{ActorRef, Behavior}
-import org.apache.pekko.actor.typed.scaladsl.Behaviors
+import org.apache.pekko.actor.typed.scaladsl.{AbstractBehavior, ActorContext, Behaviors}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.persistence.AbstractPersistentActor
 import org.apache.pekko.persistence.journal.Tagged
@@ -26,6 +26,7 @@ object NotesApp {
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val system = ActorSystem("notes", Scene.config(""))
     val sink = system.spawn(Behaviors.ignore[Receipt], "sink")
+    system.spawn(Shelves(classOf[Stock].getName), "stock")
     val actors = Seq(
       system.spawn(Cart(), "events"),
       system.spawn(Wallet(), "state"),
@@ -36,7 +37,7 @@ object NotesApp {
       actor ! Stray("stray")
       actor ! Order("secret")
     }
-    require(done.tryAcquire(actors.size, 60, SECONDS))
+    require(done.tryAcquire(actors.size + 1, 60, SECONDS))
   }
 }
 
@@ -59,6 +60,17 @@ object Cart {
     def manifest(event: Placed): String = ""
     def fromJournal(stored: String, manifest: String): EventSeq[Placed] = EventSeq.single(Placed(stored))
   }
+}
+
+object Shelves {
+  def apply(className: String): Behavior[Command] = Behaviors.setup { context =>
+    Class.forName(className).getConstructors.head.newInstance(context).asInstanceOf[Behavior[Command]]
+  }
+}
+
+final class Stock(context: ActorContext[Command]) extends AbstractBehavior[Command](context) {
+  done.release()
+  def onMessage(message: Command): Behavior[Command] = this
 }
 
 object Wallet {

@@ -99,6 +99,15 @@ class NotesIT {
   }
 
   @Test
+  void theCatalogHasNoStartOfAClassThatOnlyEnclosesAnActor() {
+    assertThat(sightings)
+        .filteredOn(seen -> seen.event() == EventKind.START)
+        .map(Sighting::kind)
+        .contains("Stock", "Till", "Cart")
+        .doesNotContain("Shelves");
+  }
+
+  @Test
   void theCatalogHasAFailureWithItsClassAlone() {
     assertThat(sightings)
         .filteredOn(seen -> seen.event() == EventKind.FAIL)

@@ -48,11 +48,11 @@ class OwedIT {
   }
 
   @Test
-  void aFactorysSendIsWrittenThoughTheStepIsStillOwed() {
+  void aFactorysSendIsWrittenThoughItsHandlerHasNotEnded() {
     assertThat(whileBlocked.all())
         .filteredOn(entry -> entry.message().equals("Hello"))
         .map(entry -> entry.kind() + " " + entry.role().nature())
-        .containsExactly("SEND RELAY", "SEND RELAY");
+        .containsExactlyInAnyOrder("SEND RELAY", "TENTATIVE PLAIN", "SEND RELAY");
   }
 
   @ParameterizedTest
@@ -62,7 +62,7 @@ class OwedIT {
     "unnamed, OWED_EVENTS",
     "sent, OWED_EVENTS",
     "passed, OWED_EVENTS",
-    "stasher, OWED"
+    "stasher, OWED_EVENTS"
   })
   void aKillLosesReceivesOnlyWithANamedReplyInHand(String scene, String lost) throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS)) {

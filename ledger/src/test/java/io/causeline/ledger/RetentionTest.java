@@ -56,6 +56,35 @@ class RetentionTest {
   }
 
   @Test
+  void aRestoredLimitOfAgeWaitsUntilItIsSetAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3)) {
+      cluster.clock = now::get;
+      cluster.startAll();
+      cluster.get(0).submit(Samples.reports(0, 2_000)).get();
+      cluster.get(0).retain(new Retention(HOUR_SECONDS, 1 << 20, 0, 0)).get();
+      cluster.await("it is kept", () -> cluster.get(0).view().storage().reportBytes() <= 1 << 20);
+      long kept = cluster.get(0).view().reports();
+      cluster.close();
+      cluster.wipe(1);
+      cluster.wipe(2);
+      now.set(START + 2 * HOUR_SECONDS * 1_000_000);
+      cluster.start(0, 1, 2);
+      cluster.recover(0, "may have been lost");
+      cluster.awaitReady();
+      Ledger ledger = cluster.get(0);
+
+      // The limit of size still holds, and shows when the leader has looked.
+      ledger.submit(Samples.reports(2_000, 2_100)).get();
+      cluster.await("some go", () -> ledger.view().reports() < kept + 100);
+      assertThat(ledger.view().reports()).isGreaterThan(kept - 100);
+
+      long seen = ledger.latestChange();
+      ledger.changes(new Basis(1, seen, seen), Author.MONITORS).retain(new Retention(HOUR_SECONDS, 0, 0, 0)).get();
+      cluster.await("the age holds", () -> ledger.view().reports() == 0);
+    }
+  }
+
+  @Test
   void aNewGapForOldTriggersStaysForTheWholeAge() throws Exception {
     try (TestCluster cluster = start()) {
       Ledger ledger = cluster.get(0);

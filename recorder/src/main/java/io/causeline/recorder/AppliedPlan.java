@@ -274,7 +274,10 @@ public final class AppliedPlan {
 
   private RoleReader newReader(RoleKey key) {
     Role role = role(key);
-    sighted(role, EventKind.START, key.type());
+    // A class that is only presumed may merely enclose the actor's.
+    if (!key.kindOpen() || key.entityType() != null || key.type() == Object.class) {
+      sighted(role, EventKind.START, key.type());
+    }
     if (Homes.isCrowded(key.home())) {
       return new RoleReader(this, role, IdForm.WITHHELD, key.kindOpen());
     } else if (!Collections.disjoint(role.kinds(), plan.hashedKinds())) {

@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.layout.Layout;
@@ -44,6 +45,20 @@ final class Audit {
       writing.mark(key);
       add(noted.author(), new Deed(noted.action(), null, noted.detail()), head, writing);
     }
+  }
+
+  static boolean hasSince(String action, long time, Database.Reading stored) {
+    boolean[] found = {false};
+    stored.descend(
+        Layout.AUDIT,
+        Layout.sortable(Long.MAX_VALUE),
+        (number, json) -> {
+          AuditEntry entry = Codec.read(json, AuditEntry.class);
+          boolean isSince = Times.micros(entry.at()) >= time;
+          found[0] = isSince && entry.action().equals(action);
+          return isSince && !found[0];
+        });
+    return found[0];
   }
 
   /** The latest entries before a number, latest first; with a set, only its own. */

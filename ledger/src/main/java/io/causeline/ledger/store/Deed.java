@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Deed(String action, @Nullable String set, String detail, List<String> reads) {
   static final String GIVEN_UP = "monitors given-up";
+  static final String RETENTION = "retention";
 
   private static final int NAMES_LISTED = 20;
 
@@ -104,7 +105,7 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
     } else if (command instanceof Command.DeleteReports doomed) {
       return new Deed("reports delete", null, listed(doomed.ids()));
     } else if (command instanceof Command.Retain retain) {
-      return new Deed("retention", null, limits(retain.retention()));
+      return new Deed(RETENTION, null, limits(retain.retention()));
     } else if (command instanceof Command.Admit admit) {
       String name = admit.monitor().name();
       return admit.replaces() == null

@@ -30,17 +30,31 @@ final class Expiry {
 
   static final long ENDED_NODES_KEPT_MICROS = 48 * 3_600_000_000L;
 
+  /** The operator's time to lift a limit of age again, which a restore has brought back. */
+  private static final long SPARED_AFTER_RESTORE_MICROS = 24 * 3_600_000_000L;
+
   private Expiry() {}
 
   /** The next things to delete, oldest first; null if there are none. */
   static Command.@Nullable Expire find(View view, Database.Reading stored) {
     Retention kept = view.storage().retention();
+    if (mayBeLifted(view, stored)) {
+      kept = new Retention(0, kept.reportBytes(), 0, 0);
+    }
     List<String> reports = reports(view, stored, cutOff(view, kept.reportSeconds()));
     List<String> gaps = gaps(stored, cutOff(view, kept.gapSeconds()));
     List<Integer> nodes = nodes(view, cutOff(view, kept.nodeSeconds()));
     return reports.isEmpty() && gaps.isEmpty() && nodes.isEmpty()
         ? null
         : new Command.Expire(reports, gaps, nodes);
+  }
+
+  /** Whether the limits are a backup's, and a later change of them may have been lost. */
+  private static boolean mayBeLifted(View view, Database.Reading stored) {
+    long restoredAt = view.storage().lineage().lostThrough();
+    return restoredAt != 0
+        && view.rosterTime() - restoredAt < SPARED_AFTER_RESTORE_MICROS
+        && !Audit.hasSince(Deed.RETENTION, restoredAt, stored);
   }
 
   private static long cutOff(View view, long seconds) {

@@ -132,16 +132,24 @@ public final class UnknownClasses {
     List<Gap> changed = new ArrayList<>();
     for (Gap open : openGaps(view)) {
       if (due.remove(open.id()) == null) {
-        Gap closed = open.endingAt(Times.instant(now));
         // A class that was only deployed late can have had no event before.
         boolean wasFound =
             notes.foundNames().stream()
                 .anyMatch(name -> open.reason().equals(Gap.reasonOfUnknown(List.of(name))));
-        changed.add(wasFound ? closed.withCheckedLate(NOTHING_LEFT) : closed);
+        changed.add(
+            wasFound
+                ? needlessUpTo(open, view.overallCheckedThrough())
+                : open.endingAt(Times.instant(now)));
       }
     }
     changed.addAll(due.values());
     return changed;
+  }
+
+  /** That nothing is left can be said only of time whose reports are stored. */
+  static Gap needlessUpTo(Gap open, long checkedThrough) {
+    long end = Math.max(Times.micros(open.from()), checkedThrough);
+    return open.endingAt(Times.instant(end)).withCheckedLate(NOTHING_LEFT);
   }
 
   private Map<String, Gap> gapsDue(View view, Rulebook.Edition rules, long now) {
@@ -202,7 +210,7 @@ public final class UnknownClasses {
         .flatMap(names -> names);
   }
 
-  private static Gap gap(String rule, String name, long since) {
+  static Gap gap(String rule, String name, long since) {
     byte[] subject = (rule + " " + name).getBytes(UTF_8);
     return new Gap(
             AgentNotes.GAP + since + "-" + UUID.nameUUIDFromBytes(subject),

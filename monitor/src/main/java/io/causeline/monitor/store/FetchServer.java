@@ -41,6 +41,7 @@ public final class FetchServer {
   /** Call it on the thread that runs the intake. */
   public void serve(String asker, Fetch fetch) {
     if (store.hasShelved(fetch.slice())) {
+      store.noteWanted(fetch.slice());
       var later = new Fetch.Answer(fetch.slice(), false, List.of(), true);
       around.links().send(asker, Topic.FETCH_ANSWERED, later.encode());
       return;

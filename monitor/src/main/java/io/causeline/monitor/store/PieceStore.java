@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ public final class PieceStore {
   private final Counters counters;
   private final LongAdder bytesAdded = new LongAdder();
   private final PieceIndex index = new PieceIndex();
-  private final LongAccumulator reached = new LongAccumulator(Math::max, 0);
+  private final ReadPositions readers = new ReadPositions();
   private volatile @Nullable Segments segments;
   private @Nullable ByteBuffer loading;
   private volatile boolean writeFailed;
@@ -108,9 +107,14 @@ public final class PieceStore {
     return open != null && open.hasShelved(slice);
   }
 
-  /** Some partition has come to this time, so the pieces up to it must be in the index. */
+  /** Some partition has come to this time, so the pieces near it must be in the index. */
   public void noteReached(long time) {
-    reached.accumulate(time);
+    readers.note(time, now);
+  }
+
+  /** Another monitor asks for a slice that is shelved. If it is far ahead, it can wait. */
+  void noteWanted(long slice) {
+    noteReached(Math.min(Slices.firstMicro(slice), readers.furthest()));
   }
 
   /** The earliest slice that has a piece here; 0 until the disk has been read. */
@@ -240,7 +244,8 @@ public final class PieceStore {
       }
       loadNext(open);
       unshelve(open);
-      open.shelve(reached.get());
+      open.shelve(readers, checkedThrough);
+      readers.forgetOld(now);
       open.borrow(files.hasRoomToSpare());
       // Trimming comes first, since it is what frees a full disk.
       trim(open, neededFrom);
@@ -271,7 +276,7 @@ public final class PieceStore {
 
   private void unshelve(Segments from) {
     try {
-      from.unshelve(reached.get(), checkedThrough, firstKept);
+      from.unshelve(readers, checkedThrough, firstKept);
     } catch (IOException e) {
       counters.warn(Counters.Count.DISK_ERRORS, "cannot read stored batches: " + e);
     }

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * disk as far as the disk keeps up. No lock is held during I/O, so appending never waits for it.
  *
  * <p>A backlog that outgrows the index is <em>shelved</em>: its newest pieces stay on disk, and
- * leave the index until checking comes near them. See journal/decisions/room-for-a-backlog.md.
+ * leave the index until checking comes near them. If some partitions keep up, so do the pieces
+ * between them and the slow ones. See journal/decisions/room-for-a-backlog.md.
  *
  * <p>A segment is a format number and the cluster's id, then for each batch its length, checksum
  * and bytes.
@@ -82,8 +83,12 @@ final class Segments {
   /** How far unchecked pieces may take it past its own size. */
   private long lentBytes;
 
-  /** What one segment has taken out of the index: all its pieces of these slices that span none. */
-  private record Shelf(long first, long last, long pieces) {}
+  /**
+   * What one segment has taken out of the index: all its pieces of these slices that span none.
+   *
+   * @param isPassed whether the quickest partitions had checked them by then
+   */
+  private record Shelf(long first, long last, long pieces, boolean isPassed) {}
 
   private static final class Segment {
     final long id;
@@ -202,31 +207,58 @@ final class Segments {
   /**
    * Shelves the newest segments while the index is over its limit. The thread that writes calls it.
    *
-   * @param reached how far any partition has come
+   * <p>What some partitions have passed is shelved only where the oldest would soon be dropped.
    */
-  void shelve(long reached) {
-    long from = Slices.of(reached + 2 * READ_AHEAD_MICROS);
+  void shelve(ReadPositions readers, long checkedThrough) {
+    long from = Slices.of(readers.furthest() + 2 * READ_AHEAD_MICROS);
     List<Stored> leaving = new ArrayList<>();
     synchronized (this) {
       for (Segment segment : all.descendingMap().values()) {
         if (totalPieces <= limits.pieces()) {
           break;
-        } else if (Slices.of(segment.newestSince) >= from
-            && segment.written == segment.size
-            && segment != inMemory.peekLast()
-            && !shelves.containsKey(segment)) {
-          leaving.addAll(shelve(segment, from));
+        } else if (Slices.of(segment.newestSince) >= from && mayShelve(segment)) {
+          leaving.addAll(shelve(segment, from, false));
+        }
+      }
+      long unchecked = Slices.of(checkedThrough + 2 * READ_AHEAD_MICROS) + 1;
+      for (Segment segment : all.descendingMap().values()) {
+        if (totalPieces <= REPLAYED_FACTOR * limits.pieces() - piecesOfASegment()) {
+          break;
+        } else if (mayShelve(segment)
+            && Slices.of(segment.newestSince) >= unchecked
+            && !readers.hasAny(
+                oldestSince(segment) - 2 * READ_AHEAD_MICROS,
+                segment.newestSince + REPLAYED_MICROS)) {
+          leaving.addAll(shelve(segment, unchecked, true));
         }
       }
     }
     leaving.forEach(piece -> index.forget(piece.header));
   }
 
-  private List<Stored> shelve(Segment segment, long from) {
+  private boolean mayShelve(Segment segment) {
+    return segment.written == segment.size
+        && segment != inMemory.peekLast()
+        && !shelves.containsKey(segment);
+  }
+
+  private static long oldestSince(Segment segment) {
+    return segment.pieces.stream()
+        .filter(it -> !it.header.spansSlices())
+        .mapToLong(it -> it.header.since())
+        .min()
+        .orElse(segment.newestSince);
+  }
+
+  private long piecesOfASegment() {
+    return limits.pieces() / SEGMENTS_PER_INDEX + 1;
+  }
+
+  private List<Stored> shelve(Segment segment, long from, boolean isPassed) {
     List<Stored> leaving = segment.pieces.stream().filter(it -> it.isShelvedFrom(from)).toList();
     if (!leaving.isEmpty()) {
       var slices = leaving.stream().mapToLong(it -> it.header.slice()).summaryStatistics();
-      shelves.put(segment, new Shelf(slices.getMin(), slices.getMax(), leaving.size()));
+      shelves.put(segment, new Shelf(slices.getMin(), slices.getMax(), leaving.size(), isPassed));
       segment.pieces.removeIf(it -> it.isShelvedFrom(from));
       segment.pieces.trimToSize();
       totalPieces -= leaving.size();
@@ -238,15 +270,21 @@ final class Segments {
    * Indexes again what checking needs next. Partitions that are ahead wait for room, since the
    * index would otherwise drop what the slowest has yet to check.
    */
-  void unshelve(long reached, long checkedThrough, long firstKept) throws IOException {
-    long wanted = Slices.of(reached + READ_AHEAD_MICROS);
+  void unshelve(ReadPositions readers, long checkedThrough, long firstKept) throws IOException {
+    long wanted = Slices.of(readers.furthest() + READ_AHEAD_MICROS);
     long urgent = Slices.of(checkedThrough + 2 * READ_AHEAD_MICROS);
     var earliestFirst = new ArrayList<>(Map.copyOf(shelves).entrySet());
     earliestFirst.sort(Comparator.comparingLong(it -> it.getValue().first));
     for (var next : earliestFirst) {
       Shelf shelf = next.getValue();
       boolean fits = pieces() + shelf.pieces <= limits.pieces() * 3 / 2;
-      if (shelf.first > wanted || (shelf.first > urgent && !fits)) {
+      if (shelf.isPassed && shelf.first > urgent) {
+        long near = Slices.firstMicro(shelf.first) - READ_AHEAD_MICROS;
+        boolean hasRoom = pieces() + shelf.pieces <= REPLAYED_FACTOR * limits.pieces();
+        if (!hasRoom || !readers.hasAny(near, Slices.lastMicro(shelf.last))) {
+          continue;
+        }
+      } else if (shelf.first > wanted || (shelf.first > urgent && !fits)) {
         break;
       }
       unshelve(next.getKey(), Math.max(shelf.first, firstKept));
@@ -436,8 +474,7 @@ final class Segments {
 
   /** Whether it is so far past a limit that trimming cannot be keeping up. */
   synchronized boolean isFull() {
-    long segmentPieces = limits.pieces() / SEGMENTS_PER_INDEX + 1;
-    return totalPieces > REPLAYED_FACTOR * limits.pieces() + 2 * segmentPieces
+    return totalPieces > REPLAYED_FACTOR * limits.pieces() + 2 * piecesOfASegment()
         || totalBytes > limits.diskBytes() + lentBytes + limits.memoryBytes();
   }
 

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PieceStoreTest {
   private static final long CLUSTER = 7;
@@ -177,9 +176,8 @@ class PieceStoreTest {
   @ValueSource(booleans = {true, false})
   void aFullStoreDropsItsOldestTimeThoughThatIsUnchecked(boolean index) {
     PieceStore store = new PieceStore(new SimDisk(), index ? SMALL_INDEX : SMALL, new Counters());
-    // One partition keeps up, so nothing can leave the index.
-    store.noteReached(index ? NOW : 0);
     for (int number = 0; number < batches.size(); number++) {
+      spreadPartitions(store, index);
       store.upkeep(CLUSTER, Slices.firstMicro(number + 1), 0, 0);
       assertThat(add(store, number)).as("batch %d", number).isTrue();
     }
@@ -194,6 +192,7 @@ class PieceStoreTest {
     PieceStore store = open(new SimDisk(), index ? SMALL_INDEX : SMALL);
     int confirmed = 0;
     for (; confirmed < batches.size() && add(store, confirmed); confirmed++) {
+      spreadPartitions(store, index);
       store.upkeep(CLUSTER, NOW + Slices.firstMicro(confirmed), 0, 0);
     }
 
@@ -215,8 +214,10 @@ class PieceStoreTest {
     for (int second = 0; second < 200; second++) {
       while (confirmed < batches.size() && add(store, confirmed)) {
         confirmed++;
+        spreadPartitions(store, true);
         store.upkeep(CLUSTER, NOW + second * 1_000_000L, 0, goesOn ? second : 0);
       }
+      spreadPartitions(store, true);
       store.upkeep(CLUSTER, NOW + second * 1_000_000L, 0, goesOn ? second : 0);
       assertThat(store.hasExpired(0)).as("at %d s", second).isEqualTo(goesOn && second >= 180);
     }
@@ -229,6 +230,7 @@ class PieceStoreTest {
     PieceStore store = open(new SimDisk(), SMALL_INDEX);
     for (int number = 2; number < batches.size(); number++) {
       add(store, number);
+      spreadPartitions(store, true);
       store.upkeep(CLUSTER, NOW + Slices.firstMicro(number), 0, 0);
     }
 
@@ -272,9 +274,6 @@ class PieceStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "full-index-beside-a-quick-partition",
-      withExceptions = AssertionError.class)
   void theBacklogOfOnePartitionIsKeptWhileAnotherKeepsUp() {
     var limits = new PieceStore.Limits(1 << 16, 1 << 18, 1 << 20, 120, NOW);
     PieceStore store = new PieceStore(new SimDisk(), limits, new Counters());
@@ -285,6 +284,19 @@ class PieceStoreTest {
     }
 
     assertThat(store.hasExpired(sliceOf(0))).isFalse();
+
+    long end = Slices.firstMicro(batches.size());
+    int wanted = batches.size() / 2;
+    assertThat(store.isLoading(sliceOf(wanted))).isTrue();
+    store.noteWanted(sliceOf(wanted));
+    store.upkeep(CLUSTER, end + 1, 0, 0);
+    assertThat(read(store, wanted)).isNotNull();
+
+    for (int number = 0; number < batches.size(); number++) {
+      store.noteReached(end);
+      store.upkeep(CLUSTER, end + Slices.firstMicro(number), 0, Slices.firstMicro(number));
+      assertThat(read(store, number)).as("batch %d", number).isNotNull();
+    }
   }
 
   @Test
@@ -375,6 +387,13 @@ class PieceStoreTest {
     PieceStore reopened = open(disk, limits);
     assertThat(IntStream.range(0, large.size()).mapToObj(at -> read(reopened, at)))
         .containsExactlyElementsOf(large);
+  }
+
+  /** If some partition is near each time, nothing can leave the index. */
+  private void spreadPartitions(PieceStore store, boolean spread) {
+    for (int number = 0; spread && number <= batches.size(); number += 10) {
+      store.noteReached(Slices.firstMicro(number));
+    }
   }
 
   private static PieceStore open(SegmentFiles files, PieceStore.Limits limits) {

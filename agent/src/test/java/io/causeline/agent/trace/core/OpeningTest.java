@@ -13,6 +13,7 @@ import io.causeline.recorder.doubles.Transcript;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.List;
@@ -35,7 +36,20 @@ class OpeningTest {
     assertThat(recordsWhileItHandles(List.of(), true)).containsExactly(RecordKind.ROOT);
   }
 
+  @Test
+  void aKillOwnsUpToSuchAStep() {
+    assertThat(killedWhileItHandles(List.of(), true).notices())
+        .anyMatch(it -> it instanceof Notice.Loss loss && loss.scope() == Notice.Scope.OWED);
+  }
+
   private static List<RecordKind> recordsWhileItHandles(List<String> shown, boolean awaitsJournal) {
+    return killedWhileItHandles(shown, awaitsJournal).entries().stream()
+        .filter(entry -> entry.message().equals("Load"))
+        .map(Transcript.Entry::kind)
+        .toList();
+  }
+
+  private static Transcript killedWhileItHandles(List<String> shown, boolean awaitsJournal) {
     var named = List.of(new Capture(EventKind.SEND, null, "Load", List.of()));
     var plan = new CapturePlan(1, shown, List.of(), List.of(), List.of(), named);
     Transcript shipped = new Transcript();
@@ -56,10 +70,7 @@ class OpeningTest {
     try {
       node.kill();
       node.finishKilled();
-      return shipped.entries().stream()
-          .filter(entry -> entry.message().equals("Load"))
-          .map(Transcript.Entry::kind)
-          .toList();
+      return shipped;
     } finally {
       Lane.leaveActor(handling);
     }
