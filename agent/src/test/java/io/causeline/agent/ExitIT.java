@@ -33,7 +33,8 @@ class ExitIT {
   void whatIsUnderWayIsRecordedUnlessItWasStashed() {
     assertThat(records.of(RecordKind.TENTATIVE))
         .map(Entry::actorId)
-        .containsExactlyInAnyOrder("blocked", "exiting");
+        .containsExactly("blocked");
+    assertThat(stepsOf("exiting")).hasSize(1);
     assertThat(stepsOf("stashing")).isEmpty();
     assertThat(records.of(RecordKind.START)).map(Entry::actorId).contains("unborn");
   }
