@@ -31,9 +31,7 @@ class ExitIT {
 
   @Test
   void whatIsUnderWayIsRecordedUnlessItWasStashed() {
-    assertThat(records.of(RecordKind.TENTATIVE))
-        .map(Entry::actorId)
-        .containsExactly("blocked");
+    assertThat(records.of(RecordKind.TENTATIVE)).map(Entry::actorId).containsExactly("blocked");
     assertThat(stepsOf("exiting")).hasSize(1);
     assertThat(stepsOf("stashing")).isEmpty();
     assertThat(records.of(RecordKind.START)).map(Entry::actorId).contains("unborn");

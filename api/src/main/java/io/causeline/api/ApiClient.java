@@ -603,7 +603,8 @@ public final class ApiClient {
       try {
         long outage = number(connection.ask(monitor, "/api/v1/outage", null, READ_TIMEOUT));
         var request =
-            new Connection.Post(new Requests.Recover(lost, revoked), Long.toString(outage), headers);
+            new Connection.Post(
+                new Requests.Recover(lost, revoked), Long.toString(outage), headers);
         connection.ask(monitor, "/api/v1/monitors/recover", request, WRITE_PATIENCE);
         told.add(monitor);
       } catch (Refusal refusal) {

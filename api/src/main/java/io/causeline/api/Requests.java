@@ -70,7 +70,8 @@ public final class Requests {
 
   public record Replace(String name, String with) {}
 
-  public record Recover(List<String> lost, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Revocation> revoked) {}
+  public record Recover(
+      List<String> lost, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Revocation> revoked) {}
 
   public record DeleteReports(List<String> ids) {}
 

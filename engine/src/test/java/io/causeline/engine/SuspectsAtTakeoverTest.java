@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** Suspects that are in no checkpoint are cleared by the next owner, which reads the ledger. */
 class SuspectsAtTakeoverTest {
   private static final IntPredicate ONE_PARTITION =
- key -> Keys.partition("paid", List.of((long) key)) == 0;
+      key -> Keys.partition("paid", List.of((long) key)) == 0;
 
   private final Scene scene;
 

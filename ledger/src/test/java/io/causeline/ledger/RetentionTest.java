@@ -79,7 +79,10 @@ class RetentionTest {
       assertThat(ledger.view().reports()).isGreaterThan(kept - 100);
 
       long seen = ledger.latestChange();
-      ledger.changes(new Basis(1, seen, seen), Author.MONITORS).retain(new Retention(HOUR_SECONDS, 0, 0, 0)).get();
+      ledger
+          .changes(new Basis(1, seen, seen), Author.MONITORS)
+          .retain(new Retention(HOUR_SECONDS, 0, 0, 0))
+          .get();
       cluster.await("the age holds", () -> ledger.view().reports() == 0);
     }
   }

@@ -111,7 +111,12 @@ public final class MonitorsCommand {
           @Nullable List<MonitorAddress> without)
       throws IOException {
     List<MonitorAddress> lost = Objects.requireNonNullElse(without, List.of());
-    List<URI> told = cluster.client().recoverWithout(lost.stream().map(Object::toString).toList(), KeptRevocations.in(cluster.ownCredentials()));
+    List<URI> told =
+        cluster
+            .client()
+            .recoverWithout(
+                lost.stream().map(Object::toString).toList(),
+                KeptRevocations.in(cluster.ownCredentials()));
     if (told.isEmpty()) {
       throw Refusal.unavailable("no monitor answers");
     }

@@ -5,7 +5,6 @@ import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.Revocation;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The record with which a frame's start or step begins, while it is not known what it should say.
  * The application's code may hang, and a trial may name any start or receive. So the record is
- * written at once under a {@link Hold}, and decided later. Where the framework itself will stash the
- * message, it is a {@link DeferredRecord}, which then leaves no record.
+ * written at once under a {@link Hold}, and decided later. Where the framework itself will stash
+ * the message, it is a {@link DeferredRecord}, which then leaves no record.
  */
 final class Opening {
   private final Frame frame;
