@@ -22,9 +22,6 @@ import org.junit.jupiter.api.Test;
 
 /** Suspects that are in no checkpoint are cleared by the next owner, which reads the ledger. */
 class SuspectsAtTakeoverTest {
-  private static final IntPredicate ONE_PARTITION =
-      key -> Keys.partition("paid", List.of((long) key)) == 0;
-
   private final Scene scene;
 
   SuspectsAtTakeoverTest() throws RuleException {
@@ -81,7 +78,7 @@ class SuspectsAtTakeoverTest {
 
   @Test
   void theOwnerAfterNextAsksForThoseThatNoCheckpointHadRoomFor() {
-    suspectCorrectFlows(17_000, ONE_PARTITION);
+    suspectCorrectFlows(17_000, SuspectsAtTakeoverTest::isOfFirstPartition);
     scene.pass(ofSeconds(40));
     scene.checkpoint(true);
 
@@ -106,7 +103,7 @@ class SuspectsAtTakeoverTest {
 
   @Test
   void soDoesAnOwnerClearMoreThanItRemembersWithNoTakeover() {
-    suspectCorrectFlows(17_000, ONE_PARTITION);
+    suspectCorrectFlows(17_000, SuspectsAtTakeoverTest::isOfFirstPartition);
 
     scene.west.becomes(Status.LIVE);
     scene.pass(ofSeconds(10));
@@ -130,6 +127,10 @@ class SuspectsAtTakeoverTest {
     }
     scene.pass(ofSeconds(3));
     assertThat(scene.suspects().size()).isEqualTo(flows);
+  }
+
+  private static boolean isOfFirstPartition(int key) {
+    return Keys.partition("paid", List.of((long) key)) == 0;
   }
 
   private void noteStored() {
