@@ -12,10 +12,4 @@
 
 **Cost.** Two more questions for a search from a `persists` that does not say yes.
 
-## Open: recovery-overtakes-its-confirmation
-
-If the trigger comes before the writer has even heard of its write, the report is still made. That takes a second actor which recovers the event of a living writer, while that is paused or waits for its journal.
-
-For queries, the monitors wait and look at later `persists` whenever any query has read in that time. Counting every recovery as such a read would mend this too. But entities recover all the time, so each persistent application would always pay for it. Only a recovery of a state whose write is still open should count, and the list of open writes has no states yet, and leaves out those that are confirmed within their slice.
-
-`StoredWritesTest.alsoIfTheWriterHearsOfItOnlyLater` is expected to fail.
+If the writer hears of its write only after the recovery, it took [a further fix](recovery-overtakes-its-confirmation.md).

@@ -6,7 +6,9 @@ import static io.causeline.engine.Services.givesUp;
 import static io.causeline.engine.Services.persists;
 import static io.causeline.engine.Services.reads;
 import static io.causeline.engine.Services.stores;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
@@ -19,10 +21,15 @@ import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.WriteOutcome;
-import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a journal has stored, though its writer has heard otherwise, or has yet to hear of it. */
 class StoredWritesTest {
@@ -84,38 +91,70 @@ class StoredWritesTest {
       String relation, String kind, long recovered, int busyAt, String verdict)
       throws RuleException {
     Scene scene = begin(busyAt, relation);
-    recover(scene, kind, recovered, false);
+    recover(scene, kind, recovered);
 
     assertThat(verdictIn(scene)).isEqualTo(verdict);
     assertThat(scene.reports()).allMatch(Report::complete);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "recovery-overtakes-its-confirmation",
-      withExceptions = AssertionError.class)
-  void alsoIfTheWriterHearsOfItOnlyLater() throws RuleException {
-    Scene scene = begin(64, "must be preceded by");
-    recover(scene, "Audit", 2, true);
-
-    assertThat(verdictIn(scene)).isIn("H", "?");
+  /** The writer hears of its write within the slice, or long after the trigger was due. */
+  @TestFactory
+  Stream<DynamicTest> alsoIfTheWriterHearsOfItOnlyLater() {
+    Map<String, String> ifRecovered =
+        Map.of(
+            "when RELEASE must be preceded by ACK within 5s", "HV",
+            "when RELEASE must not be preceded by ACK within 5s", "VH",
+            "when ACK must be followed by RELEASE within 5s", "HV",
+            "when ACK must not be followed by RELEASE within 5s", "VH",
+            "when ACK must not be concurrent with RELEASE within 5s", "HV",
+            "when RELEASE must be caused by ACK within 5s", "VV",
+            "never ACK then RELEASE within 5s", "VH");
+    List<DynamicTest> tests = new ArrayList<>();
+    for (String rule : new TreeSet<>(ifRecovered.keySet())) {
+      for (int millis : List.of(20, 1_000)) {
+        for (int way = 0; way < 8; way++) {
+          boolean itsOwn = way % 2 == 0;
+          boolean oneNode = way / 2 % 2 == 0;
+          int busyAt = way < 4 ? 64 : 1;
+          boolean violated = ifRecovered.get(rule).charAt(itsOwn ? 0 : 1) == 'V';
+          tests.add(
+              dynamicTest(
+                  "%s, %d ms, way %d".formatted(rule, millis, way),
+                  () -> {
+                    Scene scene = overtake(rule, busyAt, oneNode, itsOwn ? 2 : 1, millis);
+                    assertThat(verdictIn(scene)).doesNotContain("?");
+                    assertThat(scene.reports()).hasSize(violated ? 1 : 0).allMatch(Report::complete);
+                  }));
+        }
+      }
+    }
+    return tests.stream();
   }
 
-  private static void recover(Scene scene, String kind, long recovered, boolean late) {
+  private static Scene overtake(
+      String rule, int busyAt, boolean oneNode, long recovered, int millis) throws RuleException {
+    Scene scene = beginWith(busyAt, rule.replace("RELEASE", RELEASE).replace("ACK", ACK));
+    Entity payment = scene.east.start("Payment", 7);
+    payment.wakes().writes(1, PROOF);
+    Sent write = payment.wakes().records(stores(2));
+    scene.pass(ofMillis(millis));
+    var readers = oneNode ? scene.east : scene.west;
+    Sent paid = readers.start("Audit", 7).recovers(recovered, PROOF).sends("paid");
+    readers.start("Dock", 1).receives(paid).sends(new Release(7));
+    scene.pass(ofMillis(millis));
+    payment.wakes().records(persists(new Ack(7), 2, write));
+    return scene;
+  }
+
+  private static void recover(Scene scene, String kind, long recovered) {
     addStrangers(scene);
     Entity payment = scene.east.start("Payment", 7);
     payment.wakes().writes(1, PROOF);
     Sent write = payment.wakes().records(stores(2));
-    if (!late) {
-      payment.wakes().records(persists(new Ack(7), 2, write));
-    }
+    payment.wakes().records(persists(new Ack(7), 2, write));
     scene.pass(ofSeconds(1));
     Sent paid = scene.west.start(kind, 7).recovers(recovered, PROOF).sends("paid");
     scene.west.start("Dock", 1).receives(paid).sends(new Release(7));
-    if (late) {
-      scene.pass(ofSeconds(1));
-      payment.wakes().records(persists(new Ack(7), 2, write));
-    }
   }
 
   /** Their events match, and come before nothing. They can make the key a busy one. */
@@ -155,10 +194,14 @@ class StoredWritesTest {
   }
 
   private static Scene begin(int busyKeyEvents, String relation) throws RuleException {
+    return beginWith(busyKeyEvents, "when %s %s %s within 5s".formatted(RELEASE, relation, ACK));
+  }
+
+  private static Scene beginWith(int busyKeyEvents, String rule) throws RuleException {
     EngineConfig config = new EngineConfig(256 << 20);
     config.busyKeyEvents = busyKeyEvents;
     Scene scene =
-        new Scene(config, "rule r { when %s %s %s within 5s }".formatted(RELEASE, relation, ACK));
+        new Scene(config, "rule r { %s }".formatted(rule));
     scene.pass(ofSeconds(6));
     return scene;
   }

@@ -8,12 +8,14 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.report.Cause;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
+import io.causeline.wire.KindNames;
 import io.causeline.wire.Notice;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No verdict rests on the absence of a class that no JVM has had. */
@@ -85,5 +87,23 @@ class UnknownNamesTest {
 
     assertThat(scene.reports()).hasSize(1);
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 1", "true, false, 0", "true, true, 1"})
+  void theClassOfEntitiesIsNoKindUnlessAnActorHasHadIt(
+      boolean isEntityClass, boolean isKind, int reports) throws RuleException {
+    Scene scene = scene("must be preceded by Wallet sends Ack(shipment: s)");
+    String ofClass = KindNames.ofEntityClass("Wallet");
+    String ofActors = KindNames.ofActors("Wallet");
+    scene.engine.unknownNames(Map.of(ofClass, Set.of(ofClass), ofActors, Set.of(ofActors)));
+    List<Long> found =
+        List.of(isEntityClass ? Keys.code(ofClass) : 0, isKind ? Keys.code(ofActors) : 0);
+    scene.west.recordsByHand().notice(new Notice.FoundNames(found));
+
+    releaseAfterAck(scene, 7);
+
+    assertThat(scene.reports()).hasSize(reports);
+    assertThat(scene.gaps()).hasSize(1 - reports).allMatch(it -> it.reason().endsWith(ofActors));
   }
 }

@@ -18,6 +18,7 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Homes;
+import io.causeline.wire.KindNames;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -58,6 +59,7 @@ public final class AppliedPlan {
   private final AllowedMethods methods;
   private final HashedFields secrets;
   private final Set<String> namesNeeded;
+  private final Set<String> undeclaredKinds;
   private final Consumer<String> foundName;
   private final AtomicInteger readings = new AtomicInteger();
 
@@ -132,6 +134,7 @@ public final class AppliedPlan {
       Consumer<String> foundName) {
     this.foundName = foundName;
     namesNeeded = assigned.plan().allNamesNeeded();
+    undeclaredKinds = assigned.plan().undeclaredKinds();
     this.methods = sightings == null ? methods : methods.onRefusal(sightings::addRefusedMethod);
     this.namesakes = namesakes;
     this.sightings = sightings;
@@ -277,6 +280,7 @@ public final class AppliedPlan {
     // A class that is only presumed may merely enclose the actor's.
     if (!key.kindOpen() || key.entityType() != null || key.type() == Object.class) {
       sighted(role, EventKind.START, key.type());
+      sightedKind(role);
     }
     if (Homes.isCrowded(key.home())) {
       return new RoleReader(this, role, IdForm.WITHHELD, key.kindOpen());
@@ -285,6 +289,16 @@ public final class AppliedPlan {
     }
     return new RoleReader(
         this, role, noRules || key.maybeSecret() ? IdForm.WITHHELD : IdForm.CLEAR, key.kindOpen());
+  }
+
+  private void sightedKind(Role role) {
+    String ofClass = TypeNames.simpleName(role.className());
+    if (undeclaredKinds.contains(role.kind())) {
+      foundName.accept(KindNames.ofActors(role.kind()));
+    }
+    if (undeclaredKinds.contains(ofClass) && !ofClass.equals(role.kind())) {
+      foundName.accept(KindNames.ofEntityClass(ofClass));
+    }
   }
 
   /** A thread has a parent only while it goes on with that actor's long task. */

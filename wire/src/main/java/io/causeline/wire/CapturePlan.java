@@ -96,16 +96,12 @@ public record CapturePlan(
    */
   public Map<String, Set<String>> namesNeeded() {
     Map<String, Set<String>> needed = new TreeMap<>();
-    Set<String> written = new HashSet<>(passedKinds);
     for (Capture capture : captures) {
       if (capture.type() != null && !capture.isOfSteps()) {
         needed.put(capture.type(), new TreeSet<>(Set.of(capture.type())));
       }
-      if (capture.actorKind() != null) {
-        written.add(capture.actorKind());
-      }
     }
-    for (String kind : written) {
+    for (String kind : kindsWritten()) {
       Set<String> names = needed.computeIfAbsent(kind, unused -> new TreeSet<>());
       List<Kind> declared = kinds.stream().filter(it -> it.name().equals(kind)).toList();
       declared.stream().filter(it -> it.by() == By.CLASS).forEach(it -> names.add(it.pattern()));
@@ -114,6 +110,23 @@ public record CapturePlan(
       }
     }
     return needed;
+  }
+
+  private Set<String> kindsWritten() {
+    Set<String> written = new HashSet<>(passedKinds);
+    for (Capture capture : captures) {
+      if (capture.actorKind() != null) {
+        written.add(capture.actorKind());
+      }
+    }
+    return written;
+  }
+
+  /** The kinds that the rules write, and that only an entity type or an actor's class can give. */
+  public Set<String> undeclaredKinds() {
+    Set<String> written = kindsWritten();
+    kinds.forEach(declared -> written.remove(declared.name()));
+    return written;
   }
 
   public Set<String> allNamesNeeded() {

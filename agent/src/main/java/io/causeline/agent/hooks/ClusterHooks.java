@@ -11,6 +11,7 @@ import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.wire.KindNames;
 
 /**
  * Which cluster an actor system is in, what it hears by gossip, and why entities start and stop.
@@ -35,6 +36,7 @@ public final class ClusterHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) String entityType) {
       Node.recorder().hasEntityType(entityType);
+      Node.recorder().hasEntityType(KindNames.ofActors(entityType));
     }
   }
 

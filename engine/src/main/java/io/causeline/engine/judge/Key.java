@@ -283,7 +283,7 @@ final class Key {
     return graph != null ? graph.fallSince(clock) : coverage.fallSince(coverage.clocks, clock);
   }
 
-  /** How long before a time a query may have read a {@code persists} that a clause names. */
+  /** How long before a time a query or a recovery may have read a named {@code persists}. */
   long readEarlyBy(Check check, long clock) {
     return check.namesPersists ? coverage.readEarlyBy(clock) : 0;
   }
@@ -315,12 +315,13 @@ final class Key {
     }
     Doubt recovered =
         use.hasOpenWrites() ? Recoveries.recoveredBefore(graph(), row.id(cell), from, to) : null;
-    if (recovered != null || !use.wasRead(Channels.JOURNAL, from, to)) {
+    boolean queried = use.wasRead(Channels.JOURNAL, from, to);
+    if (recovered != null || !(queried || use.mayHaveRecovered(from))) {
       return recovered;
     } else if (hasPersistsPastFrontier(check, slot, to)) {
       return Doubt.UNDECIDED;
     }
-    return use.mayHaveExit(Channels.JOURNAL, from, to, moment.frontier())
+    return queried && use.mayHaveExit(Channels.JOURNAL, from, to, moment.frontier())
         ? Persisted.unconfirmedBefore(graph(), row.id(cell), from, to)
         : null;
   }

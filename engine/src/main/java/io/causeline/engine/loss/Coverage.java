@@ -86,8 +86,10 @@ public final class Coverage {
       }
       case CAN_PERSIST -> known.ableToPersist.add(announcement.node());
       case STATES_REACHED -> known.journals.addReached(announcement);
-      case STATES_RECOVERED ->
-          noteUnmonitoredWrite(announcement.node(), known.journals.addRecovered(announcement));
+      case STATES_RECOVERED -> {
+        known.crossings.add(announcement);
+        noteUnmonitoredWrite(announcement.node(), known.journals.addRecovered(announcement));
+      }
       case CHANNEL_WRITTEN, POSITION_SCHEME -> noteWritten(announcement);
       case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
           known.crossings.add(announcement);
@@ -148,8 +150,8 @@ public final class Coverage {
   }
 
   /**
-   * How long before a {@code persists} of this time, or later, a query may have read its event. The
-   * read itself may be lost.
+   * How long before a {@code persists} of this time, or later, a query or a recovery may have read its
+   * event. The read itself may be lost.
    */
   public long readEarlyBy(long time) {
     return readEarlyBy(time, known.crossings.writtenEarlierBy(time));
@@ -174,6 +176,7 @@ public final class Coverage {
     boolean may =
         longest != 0
             && (known.crossings.wasRead(Channels.JOURNAL, from, Long.MAX_VALUE)
+                || known.crossings.mayHaveRecovered(from)
                 || mayLackRead(from, time));
     return may ? longest : 0;
   }

@@ -4,6 +4,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.OpenWrite;
+import io.causeline.engine.protocol.Recovered;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -59,7 +60,9 @@ public final class CrossingUse {
     }
 
     boolean overlaps(long from, long to) {
-      return !times.isEmpty() && times.values().stream().anyMatch(own -> own.overlaps(from, to));
+      return !times.isEmpty()
+          && times.entrySet().stream()
+              .anyMatch(own -> own.getKey() < Channels.COUNT && own.getValue().overlaps(from, to));
     }
   }
 
@@ -71,6 +74,7 @@ public final class CrossingUse {
           read.of((int) announcement.number()).add(announcement.from(), announcement.to());
       case CHANNEL_EXITED ->
           exited.of((int) announcement.number()).add(announcement.from(), announcement.to());
+      case STATES_RECOVERED -> addRecovered(announcement);
       case WRITES_OPENED -> addOpened(announcement);
       case WRITES_SETTLED -> addSettled(announcement);
       case POSITION_SCHEME ->
@@ -82,6 +86,20 @@ public final class CrossingUse {
 
   private Intervals timesOf(long scheme) {
     return schemes.computeIfAbsent(scheme, unused -> new Intervals(SPANS_MAX));
+  }
+
+  private void addRecovered(Announcement announcement) {
+    List<Recovered> named = Recovered.in(announcement);
+    long latest =
+        announcement.number() > named.size()
+            ? announcement.to()
+            : named.stream().mapToLong(Recovered::writtenBy).max().orElse(0);
+    written.of(Channels.RECOVERED_WRITES).add(0, latest);
+  }
+
+  /** Whether some actor may have recovered what was written at this time, or later. */
+  public boolean mayHaveRecovered(long writtenSince) {
+    return written.overlaps(Channels.RECOVERED_WRITES, writtenSince, Long.MAX_VALUE);
   }
 
   private void addOpened(Announcement announcement) {

@@ -29,18 +29,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ofItsEvent the sure reads that are of its own event, which it causes
  * @param doubt why the possible reads are not sure, or why there may be more
- * @param lostReadsFrom the lowest clock of a read that a loss may hide, or {@code Long.MAX_VALUE}
+ * @param othersFrom the lowest clock of a read that a loss may hide, or of a recovery that may have
+ *     overtaken the confirmation; or {@code Long.MAX_VALUE}
  */
 public record Persisted(
     List<Vertex> sure,
     List<Vertex> ofItsEvent,
     List<Vertex> possible,
     @Nullable Doubt doubt,
-    long lostReadsFrom) {
+    long othersFrom) {
   static final Persisted NONE = unknown(null);
   private static final int RECORDS_BETWEEN_MAX = 2_000;
 
   private record Key(long event) {}
+
+  private record RecoveryKey(long event) {}
 
   private static Persisted unknown(@Nullable Doubt doubt) {
     return new Persisted(List.of(), List.of(), List.of(), doubt, Long.MAX_VALUE);
@@ -60,25 +63,51 @@ public record Persisted(
         use.wasRead(Channels.JOURNAL, Math.min(since, written), Long.MAX_VALUE)
             ? graph.resume(new Key(event.id), () -> find(graph, event, since))
             : NONE;
-    return graph.coverage.mayLackRead(written, graph.moment.frontier())
-        ? new Persisted(seen.sure, seen.ofItsEvent, seen.possible, seen.doubt, written)
-        : seen;
+    long others =
+        graph.coverage.mayLackRead(written, graph.moment.frontier()) ? written : Long.MAX_VALUE;
+    Doubt doubt = seen.doubt;
+    if (written < event.clock && use.mayHaveRecovered(written - graph.skewSince(written))) {
+      Persisted recovered = graph.resume(new RecoveryKey(event.id), () -> recovered(graph, event));
+      others = Math.min(others, recovered.othersFrom);
+      doubt = Doubt.first(doubt, recovered.doubt);
+    }
+    return others == Long.MAX_VALUE && doubt == seen.doubt
+        ? seen
+        : new Persisted(seen.sure, seen.ofItsEvent, seen.possible, doubt, others);
   }
 
-  private static Persisted find(Graph graph, Vertex event, long since) {
+  /** Says only how early a recovery has read it. {@link Recoveries} follows those. */
+  private static Persisted recovered(Graph graph, Vertex event) {
+    if (awaitsConfirmation(graph, event)) {
+      return unknown(Doubt.UNDECIDED);
+    }
+    return new Persisted(List.of(), List.of(), List.of(), null, Recoveries.earliest(graph, event));
+  }
+
+  private static @Nullable CrossingRecord confirmationOf(Graph graph, Vertex event) {
+    return new PositionJoin(graph, event.clock, graph.moment.frontier())
+        .confirmationAfter(event.id);
+  }
+
+  /** The frontier may lie between the event and the record after it. */
+  private static boolean awaitsConfirmation(Graph graph, Vertex event) {
     long frontier = graph.moment.frontier();
-    CrossingRecord confirmation =
-        new PositionJoin(graph, event.clock, frontier).confirmationAfter(event.id);
-    if (confirmation == null
-        && event.clock > frontier - Timing.RETRY
+    long since = Math.max(0, event.clock - Timing.WRITE_AWAITED);
+    return event.clock > frontier - Timing.RETRY
+        && confirmationOf(graph, event) == null
         && graph
             .coverage
             .crossings()
             .openWrites(Channels.JOURNAL, since, event.clock, frontier)
             .stream()
-            .anyMatch(open -> !open.isGivenUp() && Stamp.node(open.record()) == event.node())) {
+            .anyMatch(open -> !open.isGivenUp() && Stamp.node(open.record()) == event.node());
+  }
+
+  private static Persisted find(Graph graph, Vertex event, long since) {
+    if (awaitsConfirmation(graph, event)) {
       return unknown(Doubt.UNDECIDED);
     }
+    CrossingRecord confirmation = confirmationOf(graph, event);
     long from = confirmation == null ? since : confirmation.writeClock();
     List<CrossingRecord> writes = writesBefore(graph, event, confirmation, from);
     if (writes.isEmpty()) {
@@ -108,8 +137,7 @@ public record Persisted(
 
   /** The writes that were under way when the event was confirmed. It throws while it waits. */
   static List<Vertex> writesOf(Graph graph, Vertex event) {
-    CrossingRecord confirmation =
-        new PositionJoin(graph, event.clock, graph.moment.frontier()).confirmationAfter(event.id);
+    CrossingRecord confirmation = confirmationOf(graph, event);
     long since = Math.max(0, event.clock - Timing.WRITE_AWAITED);
     long from = confirmation == null ? since : confirmation.writeClock();
     return writesBefore(graph, event, confirmation, from).stream().map(it -> it.record).toList();
@@ -158,7 +186,7 @@ public record Persisted(
         ? event.clock
         : reads()
             .mapToLong(read -> read.clock)
-            .reduce(Math.min(event.clock, lostReadsFrom), Math::min);
+            .reduce(Math.min(event.clock, othersFrom), Math::min);
   }
 
   Stream<Vertex> reads() {
@@ -170,7 +198,7 @@ public record Persisted(
     return doubt != null
         || !sure.isEmpty()
         || !possible.isEmpty()
-        || lostReadsFrom != Long.MAX_VALUE;
+        || othersFrom != Long.MAX_VALUE;
   }
 
   /**
@@ -204,13 +232,18 @@ public record Persisted(
               .flatMap(part -> readsOf(positions, part))
               .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)
           || mayLeadByLaterEvent(graph, write.record, record, since, to)) {
-        boolean awaited =
-            graph.coverage.awaitsWrite(write.record.id, write.record.clock, graph.moment.frontier())
-                && open.stream().noneMatch(it -> it.isGivenUp() && it.record() == write.record.id);
-        doubt = Doubt.first(doubt, awaited ? Doubt.UNDECIDED : Doubt.CROSSING);
+        doubt = Doubt.first(doubt, whyOpen(graph, write.record, open));
       }
     }
     return doubt;
+  }
+
+  /** One of these open writes may yet be confirmed, or never will be. */
+  static Doubt whyOpen(Graph graph, Vertex write, List<OpenWrite> open) {
+    boolean awaited =
+        graph.coverage.awaitsWrite(write.id, write.clock, graph.moment.frontier())
+            && open.stream().noneMatch(it -> it.isGivenUp() && it.record() == write.id);
+    return awaited ? Doubt.UNDECIDED : Doubt.CROSSING;
   }
 
   /**

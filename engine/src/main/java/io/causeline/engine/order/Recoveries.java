@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Channels;
@@ -149,13 +150,10 @@ public final class Recoveries {
    */
   static Order orByRecovery(
       Order found, Graph graph, Vertex persists, long record, @Nullable Through through) {
-    List<Vertex> writes = Persisted.writesOf(graph, persists);
-    long since = persists.clock - graph.skewSince(persists.clock);
-    long frontier = graph.moment.frontier();
-    want(graph, writes, since, frontier);
     Order best = found;
-    for (Vertex write : writes) {
-      HandOffs.Crossing recoveries = graph.handOffs.across(write, since, frontier);
+    for (Reading reading : readingsOf(graph, persists)) {
+      Vertex write = reading.write;
+      HandOffs.Crossing recoveries = reading.recoveries;
       for (Vertex recovery : recoveries.others()) {
         Order rest = Search.before(graph, recovery, record, through);
         if (rest.answer() == Answer.YES && through == null) {
@@ -173,25 +171,64 @@ public final class Recoveries {
     return best;
   }
 
-  /** Why a given-up write of this time may be a {@code persists} before a record; or null. */
-  public static @Nullable Doubt recoveredBefore(Graph graph, long record, long from, long to) {
-    long[] givenUp = givenUp(graph, from, to);
-    if (givenUp.length == 0) {
-      return null;
+  /** The recoveries of a write that was under way when an event was confirmed. */
+  record Reading(Vertex write, HandOffs.Crossing recoveries) {
+    /** Where some may be missing, the write stands for them all. */
+    List<Vertex> starts() {
+      return recoveries.unsure() || recoveries.partial() ? List.of(write) : recoveries.others();
     }
+  }
+
+  /** All that lead on from a {@code persists}, also those that came before it. */
+  static List<Reading> readingsOf(Graph graph, Vertex persists) {
+    long begins = Math.min(persists.clock, Persisted.of(graph, persists).othersFrom());
+    return readings(graph, Persisted.writesOf(graph, persists), begins, graph.moment.frontier());
+  }
+
+  private static List<Reading> readings(Graph graph, List<Vertex> writes, long from, long to) {
     long since = from - graph.skewSince(from);
-    List<Vertex> writes = graph.findAll(givenUp, since);
     want(graph, writes, since, to);
-    Doubt doubt = writes.size() < givenUp.length ? Doubt.ORDER : null;
-    for (Vertex write : writes) {
-      HandOffs.Crossing recoveries = graph.handOffs.across(write, since, to);
-      List<Vertex> starts =
-          recoveries.unsure() || recoveries.partial() ? List.of(write) : recoveries.others();
-      if (starts.stream().anyMatch(it -> mayLead(graph, it, record))) {
-        return Doubt.CROSSING;
+    return writes.stream()
+        .map(write -> new Reading(write, graph.handOffs.across(write, since, to)))
+        .toList();
+  }
+
+  /** The lowest clock of a recovery that may have overtaken a {@code persists}, or the highest. */
+  static long earliest(Graph graph, Vertex persists) {
+    List<Vertex> writes = Persisted.writesOf(graph, persists);
+    long begun = writes.stream().mapToLong(write -> write.clock).min().orElse(persists.clock);
+    long to = Math.min(graph.moment.frontier(), persists.clock + graph.skewSince(begun));
+    long earliest = Long.MAX_VALUE;
+    for (Reading reading : readings(graph, writes, begun, to)) {
+      for (Vertex recovery : reading.starts()) {
+        earliest = Math.min(earliest, recovery.clock);
       }
     }
-    return doubt;
+    return earliest;
+  }
+
+  /** Why an open write of this time may be a {@code persists} before a record; or null. */
+  public static @Nullable Doubt recoveredBefore(Graph graph, long record, long from, long to) {
+    CrossingUse use = graph.coverage.crossings();
+    List<OpenWrite> open =
+        use.openWrites(Channels.JOURNAL, from, to, graph.moment.frontier()).stream()
+            .filter(
+                it ->
+                    it.isGivenUp()
+                        || use.mayHaveRecovered(it.clock() - graph.skewSince(it.clock())))
+            .toList();
+    if (open.isEmpty()) {
+      return null;
+    }
+    long begun = open.stream().mapToLong(OpenWrite::clock).min().orElseThrow();
+    List<Vertex> writes = graph.findAll(open.stream().mapToLong(OpenWrite::record).toArray(), begun);
+    Doubt doubt = null;
+    for (Reading reading : readings(graph, writes, begun, to)) {
+      if (reading.starts().stream().anyMatch(it -> mayLead(graph, it, record))) {
+        doubt = Doubt.first(doubt, Persisted.whyOpen(graph, reading.write, open));
+      }
+    }
+    return doubt == null && writes.size() < open.size() ? Doubt.ORDER : doubt;
   }
 
   /** The same for a {@code persists} after a record. */

@@ -5,6 +5,7 @@ import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.Relation;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -69,6 +70,21 @@ public final class Related {
       Persisted persisted = Persisted.of(graph, event);
       persisted.reads().forEach(read -> reach(read, reached.inOrder.get(0)));
       doubt = persisted.doubt();
+      if (!relation.causal() && event.type.event() == EventKind.PERSIST) {
+        reachRecoveries();
+      }
+    }
+  }
+
+  private void reachRecoveries() {
+    long written = event.clock - graph.coverage.crossings().writtenEarlierBy(event.clock);
+    if (graph.coverage.crossings().mayHaveRecovered(written - graph.skewSince(written))) {
+      for (Recoveries.Reading reading : Recoveries.readingsOf(graph, event)) {
+        reading.recoveries().others().forEach(it -> reach(it, reached.inOrder.get(0)));
+        if (reading.recoveries().unsure()) {
+          doubt(Doubt.HAND_OFF);
+        }
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.wire.Keys;
+import io.causeline.wire.KindNames;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Map;
@@ -51,8 +52,10 @@ final class UnknownNames {
               : Stream.empty();
       slot.unknownNames =
           Stream.concat(slot.selector.names(), passed)
-              .flatMap(written -> unknownToLedger.getOrDefault(written, Set.of()).stream())
-              .filter(name -> !said.contains(Keys.code(name)))
+              .flatMap(
+                  written ->
+                      KindNames.lacking(
+                          written, unknownToLedger, name -> said.contains(Keys.code(name))))
               .distinct()
               .toList();
     }

@@ -17,6 +17,9 @@ public final class Channels {
   /** The further channel that lists the repeated reads of all topics. */
   public static final int REPEATED_READS = 2 * COUNT;
 
+  /** The further channel that lists by when the events that actors recovered were written. */
+  public static final int RECOVERED_WRITES = 3 * COUNT;
+
   private static final int REQUESTS = 1;
   private static final int RESPONSES = 2;
   private static final int FIRST_TOPIC = 4;

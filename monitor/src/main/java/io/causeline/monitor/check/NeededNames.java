@@ -2,12 +2,14 @@ package io.causeline.monitor.check;
 
 import io.causeline.ledger.View;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.KindNames;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the names that the rules need with those that the ledger knows. For one thread. */
@@ -16,7 +18,7 @@ public final class NeededNames {
   private List<String> found = List.of();
   private Map<String, Set<String>> unknown = Map.of();
 
-  /** For each type or kind in the rules that has any, the names that no JVM has had. */
+  /** For each type or kind in the rules that has any, the names that no JVM has had. Read it with {@link KindNames#lacking}. */
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
   public Map<String, Set<String>> unknown(Rulebook.Edition rules, View view) {
     List<String> latest = view.storage().agentNotes().foundNames();
@@ -24,7 +26,11 @@ public final class NeededNames {
       edition = rules;
       found = latest;
       Set<String> known = new HashSet<>(latest);
-      Map<String, Set<String>> needed = CapturePlan.decode(rules.plan()).namesNeeded();
+      CapturePlan plan = CapturePlan.decode(rules.plan());
+      Map<String, Set<String>> needed = plan.namesNeeded();
+      plan.undeclaredKinds().stream()
+          .flatMap(kind -> Stream.of(KindNames.ofActors(kind), KindNames.ofEntityClass(kind)))
+          .forEach(name -> needed.put(name, new TreeSet<>(Set.of(name))));
       needed.values().forEach(names -> names.removeAll(known));
       needed.values().removeIf(Set::isEmpty);
       unknown = Map.copyOf(needed);

@@ -19,6 +19,7 @@ import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
 import io.causeline.wire.Keys;
+import io.causeline.wire.KindNames;
 import io.causeline.wire.Sighting;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -123,7 +124,7 @@ public final class UnknownClasses {
   }
 
   private static boolean shows(Sighting seen, String name) {
-    return seen.kind().equals(name) || seen.isA(name) || seen.isOfActorClass(name);
+    return seen.kind().equals(name) || KindNames.ofActors(seen.kind()).equals(name) || seen.isA(name) || seen.isOfActorClass(name);
   }
 
   private List<Gap> changes(View view, Rulebook.Edition rules, long now) {
@@ -164,7 +165,7 @@ public final class UnknownClasses {
       long since =
           installed.clauses().stream().mapToLong(InstalledClause::installedAt).max().orElse(0);
       for (String name :
-          namesToFlag(rule).flatMap(it -> unknown.getOrDefault(it, Set.of()).stream()).toList()) {
+          namesToFlag(rule).flatMap(it -> KindNames.lacking(it, unknown, none -> false)).toList()) {
         Gap gap = gap(rule.name(), name, since);
         open.stream()
             .filter(it -> it.rules().equals(gap.rules()) && it.reason().equals(gap.reason()))
