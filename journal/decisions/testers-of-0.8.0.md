@@ -25,12 +25,11 @@ A link counts as true if its two events may be ordered, and flows within 0.15 s 
 
 **Perhaps wrong answers**
 
-- A task that an actor gives to Tomcat's own `ThreadPoolExecutor`, or to cats-effect's `scheduler.sleep`, is a root, which gave false reports.
-- A failed `trySuccess` or `cancel` finds a future done, but orders nothing, which gave false reports.
+Four have been shown and fixed since: [a failed try](../bugs/futures/failed-try-is-no-look.md), [cats-effect's scheduler](../bugs/order/cats-scheduler-is-a-root.md), [`PersistentFSM`](../bugs/stores/and-then-skips-its-events.md) and [a graceful leave](../bugs/order/hand-off-follows-a-stranger.md). The first three below do what the contract or the manual says, and were left.
+
+- A task that an actor gives to Tomcat's own `ThreadPoolExecutor` is a root, which gave false reports.
 - After Caffeine's `AsyncCache.get` and `getIfPresent`, whose result nobody reads, 9 of 10 races were missed.
 - The completion of `Flow.futureFlow`'s future is no cause of the elements that waited for it.
-- In a `PersistentFSM`, `goto(S) applying E andThen` is not caused by `persists E`, though `stay()` is.
-- In a graceful leave, relays ordered unrelated entities' next incarnations, which could hide a race.
 - The fix for pools with a loop of their own was not tried on Undertow, Quartz or Netty. It does not cover pipelined requests, or limiters that start work from a future's callback.
 - A `Function.identity` hop on one thread, `ProcessLogger`, `SourceLines` beyond 64 sites, and an affinity pool of one thread.
 

@@ -11,6 +11,7 @@ import org.apache.pekko.actor.Props;
 import org.apache.pekko.actor.Terminated;
 import org.apache.pekko.cluster.sharding.ClusterSharding;
 import org.apache.pekko.cluster.sharding.ClusterShardingSettings;
+import org.apache.pekko.cluster.sharding.ShardCoordinator;
 import org.apache.pekko.cluster.sharding.ShardRegion;
 
 /** The scenes of {@link AnswersApp} that need sharding. */
@@ -41,15 +42,19 @@ record ShardAnswers(ActorSystem left, ActorSystem right) {
         "regionState",
         ShardRegion.CurrentShardRegionState.class,
         context -> request(context, region, ShardRegion.getShardRegionStateInstance()));
-    shutDownRegion(extractor);
+    stopEntities(extractor, "shutDown", ShardRegion.gracefulShutdownInstance());
+    // The asker stands for whoever has happened to release the coordinator's worker.
+    Class<?> handOff = Class.forName(ShardCoordinator.class.getName() + "$Internal$HandOff");
+    stopEntities(extractor, "handOff", handOff.getConstructor(String.class).newInstance("0"));
     ignoreStopMessage(extractor);
   }
 
-  private void shutDownRegion(ShardRegion.MessageExtractor extractor) throws Exception {
+  private void stopEntities(ShardRegion.MessageExtractor extractor, String scene, Object request)
+      throws Exception {
     Props entity =
         Doer.props(
             (got, context) -> {
-              if (got.is("shutDown/end")) {
+              if (got.is(scene + "/end")) {
                 context.stop(context.getSelf());
               }
             });
@@ -57,14 +62,14 @@ record ShardAnswers(ActorSystem left, ActorSystem right) {
     ClusterShardingSettings settings = ClusterShardingSettings.create(left);
     ActorRef region =
         sharding.start(
-            "Closing",
+            scene + "Entity",
             entity,
             settings,
             extractor,
             sharding.defaultShardAllocationStrategy(settings),
-            Asker.note("shutDown/end"));
-    Scene.play("shutDown", 1, () -> Doer.tell(region, Asker.note("shutDown/wake")));
-    Asker.act(left, "shutDown", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
+            Asker.note(scene + "/end"));
+    Scene.play(scene, 1, () -> Doer.tell(region, Asker.note(scene + "/wake")));
+    Asker.act(left, scene, c -> request(c, region, request));
     Scene.await(1);
   }
 

@@ -55,6 +55,26 @@ final class LookScenes(shared: Shared) {
     way("threadsState", thread)(_.getState == Thread.State.TERMINATED)) ++
     Option.unless(java.lang.reflect.Modifier.isNative(classOf[Thread].getMethod("isAlive").getModifiers))(way("thread", thread)(!_.isAlive))
 
+  /** A try to end a future that comes too late is a look, if its caller goes by the answer. */
+  private def tooLate(): Unit = {
+    def attempt[T](name: String, make: => T)(complete: T => Any)(ignored: T => Unit, heeded: T => Unit): Unit = play(s"look-tooLate-$name") {
+      val future = make
+      val completion = step { val note = mark(); complete(future); note }
+      Claims.notBefore(completion, step { ignored(future); mark() })
+      Claims.before(completion, step { heeded(future); mark() })
+    }
+    val failure = new IllegalStateException
+    def promise = scala.concurrent.Promise[String]()
+    attempt("trySuccess", promise)(_.success(""))(_.trySuccess(""), it => require(!it.trySuccess("")))
+    attempt("tryFailure", promise)(_.success(""))(_.tryFailure(failure), { it => val won = it.tryFailure(failure); require(!won) })
+    attempt("tryComplete", promise)(_.failure(failure))(_.tryComplete(Try("")), it => if (it.tryComplete(Try(""))) throw failure)
+    def stage = new CompletableFuture[String]
+    attempt("complete", stage)(_.complete(""))(_.complete(""), it => require(!it.complete("")))
+    attempt("completeExceptionally", stage)(_.complete(""))(_.completeExceptionally(failure), it => require(!it.completeExceptionally(failure)))
+    attempt("cancelStage", stage)(_.complete(""))(_.cancel(false), it => require(!it.cancel(false)))
+    attempt("cancelTask", new FutureTask[String](() => ""))(_.run())(_.cancel(true), it => require(!(it: Future[_]).cancel(true)))
+  }
+
   def playAll(): Unit = {
     for ((name, start) <- ways) play(s"look-$name") {
       val gate = new java.util.concurrent.CountDownLatch(1)
@@ -70,6 +90,7 @@ final class LookScenes(shared: Shared) {
       Claims.notBefore(sent, early)
       Claims.before(sent, late)
     }
+    tooLate()
     play("look-receivesNoReply") {
       val (reply, after) = step { val asked = ask(); while (!asked.isCompleted) Thread.sleep(1); (asked, mark()) }
       val answer = Await.result(reply, patience)

@@ -41,6 +41,7 @@ object StrangersApp {
     zio("blocking", ZIO.attemptBlocking(())),
     Hop("zio-executor")(Runtime.defaultExecutor.asJava.execute(_)),
     Hop("cats-compute")(global.compute.execute(_)),
+    Hop("cats-scheduler")(global.scheduler.sleep(scala.concurrent.duration.FiniteDuration(5, "ms"), _)),
     cats("cede", IO.cede),
     cats("sleep", IO.sleep(1.milli)),
     cats("timeout", IO.never[Unit].timeoutTo(1.milli, IO.unit)),

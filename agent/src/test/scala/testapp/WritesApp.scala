@@ -5,16 +5,19 @@ import org.apache.pekko.actor.{Actor, ActorSystem, Props}
 import org.apache.pekko.actor.typed.{ActorRef, Behavior}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.persistence.PersistentActor
+import org.apache.pekko.persistence.fsm.PersistentFSM
 import org.apache.pekko.persistence.typed.PersistenceId
 import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
 import org.apache.pekko.persistence.typed.state.{scaladsl => state}
 import scala.concurrent.duration._
 import scala.concurrent.{Await, Future, Promise}
+import scala.reflect.ClassTag
 
 /**
  * Each scene persists the notes `SCENE/a` and `SCENE/b`, or only the first, and sends `SCENE/end`. A scene's name may end in a way by which
  * its callback leads to that send, with no record of its own.
  */
+@scala.annotation.nowarn("cat=deprecation")
 object WritesApp {
   private val ended = new Semaphore(0)
   private val snapshots = java.nio.file.Files.createTempDirectory(java.nio.file.Path.of("target"), "snapshots")
@@ -57,6 +60,7 @@ object WritesApp {
       play("snapshot")(it => sourced(it, List(note(it, "a"))).snapshotWhen((_, _, _) => true))
       play("state")(it => state.DurableStateBehavior[AnyRef, AnyRef](
         PersistenceId.ofUniqueId(it), "", (_, _) => state.Effect.persist[AnyRef](note(it, "a")).thenRun(_ => end(it))))
+      for (scene <- List("goto", "stay")) { system.actorOf(Props(new Machine(scene + way)), scene + way) ! scene; await() }
       for (scene <- List("classic", "async", "deferred", "first", "second", "unnamed")) {
         system.actorOf(Props(new Classic(scene + way)), scene + way) ! scene
         await()
@@ -92,6 +96,20 @@ object WritesApp {
         context.stop(self)
     }
     override def postStop(): Unit = { super.postStop(); ended.release() }
+  }
+
+  private case class Phase(identifier: String) extends PersistentFSM.FSMState
+
+  /** Its events and its change of state are one write, with one callback for them all. */
+  private class Machine(val persistenceId: String) extends PersistentFSM[Phase, String, Note] {
+    def domainEventClassTag: ClassTag[Note] = ClassTag(classOf[Note])
+    def applyEvent(event: Note, data: String): String = data
+    startWith(Phase("open"), "")
+    when(Phase("closed"))(PartialFunction.empty)
+    when(Phase("open")) { case Event(scene, _) =>
+      val next = if (scene == "goto") goto(Phase("closed")) else stay()
+      next.applying(note(persistenceId, "a"), note(persistenceId, "b")).andThen(_ => end(persistenceId))
+    }
   }
 
   /** The request is no step, and waits in persistence's own stash, as a replicated event does. */

@@ -9,6 +9,7 @@ import io.causeline.agent.trace.core.DeferredRecord;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.OpenWrites;
 import io.causeline.agent.trace.services.Call;
+import io.causeline.agent.weave.HeededTries;
 import io.causeline.agent.weave.SendingCalls;
 import io.causeline.agent.weave.TaskCalls;
 import io.causeline.agent.weave.TaskConstructors;
@@ -73,6 +74,7 @@ public final class Installer {
       SendingCalls.install(instrumentation);
       TaskConstructors.install(instrumentation);
       TaskCalls.install(instrumentation);
+      HeededTries.install(instrumentation);
       if (System.getProperty(GateRoll.PROPERTY) != null) {
         instrumentation.addTransformer(new TestRunners(), true);
       }

@@ -86,6 +86,11 @@ class AnswersIT {
   }
 
   @Test
+  void norDoesAHandOffFollowWhateverHasReleasedIt() {
+    assertThat(isBefore("handOff", "handOff")).isFalse();
+  }
+
+  @Test
   void aPublicationIsOneSendWithNoSubscriberOrMany() {
     assertThat(about(RecordKind.SEND, "unheard/news")).hasSize(1);
     assertThat(about(RecordKind.SEND, "heard/news")).hasSize(1);

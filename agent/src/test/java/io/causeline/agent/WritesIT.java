@@ -39,6 +39,8 @@ class WritesIT {
     "snapshot,a",
     "state,a",
     "classic,a",
+    "goto,a b",
+    "stay,a b",
     "async,a",
     "unnamed,''",
     "deferred,''",

@@ -142,6 +142,14 @@ public final class CatsHooks {
     }
   }
 
+  @Hook(in = POOL, method = "sleep")
+  public static final class GiveToTimer {
+    @OnMethodEnter(replacesArgument = 1)
+    public static @Nullable Runnable enter(@Argument(1) @Nullable Object task) {
+      return Fiber.wrapPlain(task);
+    }
+  }
+
   /** A fiber that is running finds this flag later. */
   @Hook(in = FIBER, method = "*", at = "canceled=")
   public static final class CancelIoFiber {

@@ -3,13 +3,11 @@ package io.causeline.agent.weave;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.tasks.TaskLoop;
 import java.lang.instrument.Instrumentation;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -39,54 +37,20 @@ public final class TaskCalls extends Transformer {
     if (loader == null || (Libraries.isListed(dotted) && !Libraries.hasOwnPools(dotted))) {
       return null;
     }
-    try {
-      ClassReader reader = new ClassReader(bytes);
-      if (!callsRun(reader)) {
-        return null;
-      }
-      ClassNode type = new ClassNode();
-      reader.accept(type, ClassReader.EXPAND_FRAMES);
-      type.methods.forEach(TaskCalls::mark);
-      ClassWriter writer = new ClassWriter(reader, 0);
-      type.accept(writer);
-      return writer.toByteArray();
-    } catch (RuntimeException tooNewOrTooLarge) {
-      return null;
-    }
+    return CallMarks.weave(bytes, RUNNABLE::equals, Set.of("run()V"), TaskCalls::mark);
   }
 
-  /** Whether its constants name a method of that interface, which has only one. */
-  private static boolean callsRun(ClassReader reader) {
-    int interfaceMethod = 11;
-    char[] room = new char[reader.getMaxStringLength()];
-    for (int item = 1; item < reader.getItemCount(); item++) {
-      int at = reader.getItem(item);
-      if (at > 0
-          && reader.readByte(at - 1) == interfaceMethod
-          && RUNNABLE.equals(reader.readClass(at, room))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static void mark(MethodNode method) {
-    boolean hasThis = keepsThis(method);
-    for (AbstractInsnNode step : method.instructions.toArray()) {
-      if (step instanceof MethodInsnNode call
-          && call.owner.equals(RUNNABLE)
-          && call.name.equals("run")) {
-        InsnList code = new InsnList();
-        code.add(hasThis ? new VarInsnNode(Opcodes.ALOAD, 0) : new InsnNode(Opcodes.ACONST_NULL));
-        code.add(new LdcInsnNode(TaskLoop.newPlace()));
-        String loop = Type.getInternalName(TaskLoop.class);
-        code.add(
-            new MethodInsnNode(
-                Opcodes.INVOKESTATIC, loop, "beforeRun", "(Ljava/lang/Object;I)V", false));
-        method.instructions.insertBefore(call, code);
-        method.maxStack += 2;
-      }
-    }
+  private static void mark(MethodNode method, MethodInsnNode call) {
+    InsnList code = new InsnList();
+    code.add(
+        keepsThis(method) ? new VarInsnNode(Opcodes.ALOAD, 0) : new InsnNode(Opcodes.ACONST_NULL));
+    code.add(new LdcInsnNode(TaskLoop.newPlace()));
+    String loop = Type.getInternalName(TaskLoop.class);
+    code.add(
+        new MethodInsnNode(
+            Opcodes.INVOKESTATIC, loop, "beforeRun", "(Ljava/lang/Object;I)V", false));
+    method.instructions.insertBefore(call, code);
+    method.maxStack += 2;
   }
 
   /** A tool that shrinks code may give variable 0 up, or use it for something else. */

@@ -1,7 +1,6 @@
 package io.causeline.agent.trace.actors;
 
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.core.Ending;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
@@ -10,7 +9,8 @@ import io.causeline.recorder.BuiltIn;
 
 /**
  * Carries the request that a region shut down on to the stops of its entities. The region asks the
- * coordinator, which keeps no past, so the region itself has to keep the request.
+ * coordinator, which keeps no past, so the region itself has to keep the request. Any past that a
+ * hand-off does bring is a stranger's, such as that of another region's end.
  */
 public final class HandOffs {
   private static final String SHUT_DOWN = "cluster.sharding.ShardRegion$GracefulShutdown$";
@@ -23,10 +23,9 @@ public final class HandOffs {
     Frame frame = Frames.current().top();
     TracedActor region = frame.traced;
     String name = Framework.nameOf(message.getClass());
-    boolean hasPast = !Stamps.hasNoPast(frame.record, frame.tick);
     if (region != null && name.equals(SHUT_DOWN)) {
       Ending.noteRequest(region, frame);
-    } else if (region != null && name.equals(HAND_OFF) && !hasPast) {
+    } else if (region != null && name.equals(HAND_OFF)) {
       Ending.takeUpRequest(region, frame);
     }
   }

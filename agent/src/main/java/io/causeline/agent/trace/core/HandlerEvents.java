@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Records what an actor has persisted, and what it has left unhandled. */
 public final class HandlerEvents {
-  /** The payload of a callback whose {@code persists} has been recorded, if a rule names that. */
-  private record Recorded(long record) {}
+  /** The payload of a callback whose event has been recorded: the named ones that cause it. */
+  private record Recorded(List<Long> causes) {}
 
   private HandlerEvents() {}
 
@@ -120,7 +120,7 @@ public final class HandlerEvents {
       return;
     }
     if (callback.causelinePayload() instanceof Recorded earlier) {
-      returnToPersists(frame, earlier.record);
+      returnToPersists(frame, earlier.causes);
       return;
     }
     Object event = Reflect.call(frame.payload, "persistent");
@@ -129,8 +129,8 @@ public final class HandlerEvents {
     int more = journal == null ? 0 : journal.awaitedAfter(number);
     long record = persisted(frame, Reflect.call(event, "payload"), number, more == 0, site);
     if (more > 0) {
-      recordRestOfWrite(frame, number, more, site);
-      returnToPersists(frame, record);
+      recordRestOfWrite(frame, number, named(record), more, site);
+      returnToPersists(frame, named(record));
     }
   }
 
@@ -138,23 +138,33 @@ public final class HandlerEvents {
    * A send with no record takes the causes of the actor's latest one. So a {@code persists} that
    * other records have followed can only cause it by way of a new record.
    */
-  private static void returnToPersists(Frame frame, long record) {
-    if (record != Stamp.NONE) {
+  private static void returnToPersists(Frame frame, List<Long> records) {
+    if (!records.isEmpty()) {
       TracedActor traced = Objects.requireNonNull(frame.traced);
       long tick = Stamp.tick(traced.clock, Stamp.OWN);
-      Node.recorder().enter(frame.context, traced, BuiltIn.PERSISTED, record, tick);
+      Node.recorder().enter(frame.context, traced, BuiltIn.PERSISTED, records.get(0), tick);
+      records.stream().skip(1).forEach(it -> Node.recorder().joinPersists(frame.context, it));
     }
   }
 
+  private static List<Long> named(long record) {
+    return record == Stamp.NONE ? List.of() : List.of(record);
+  }
+
   /** The first confirmation of an atomic write proves all its events, before any callback runs. */
-  private static void recordRestOfWrite(Frame frame, long first, int count, int site) {
+  private static void recordRestOfWrite(Frame frame, long first, List<Long> ofFirst, int count, int site) {
     Object actor = Objects.requireNonNull(frame.traced).instance();
     Iterator<?> callbacks = ((Collection<?>) Reflect.call(actor, "pendingInvocations")).iterator();
     callbacks.next();
+    // A state machine waits for its last callback, and then does what the application has asked.
+    boolean actsOnAll = Framework.isA(actor.getClass(), "persistence.fsm.PersistentFSM");
+    List<Long> all = new ArrayList<>(ofFirst);
     for (int at = 1; at <= count; at++) {
       Carrier later = (Carrier) callbacks.next();
       long record = persisted(frame, Reflect.call(later, "evt"), first + at, false, site);
-      later.causelineCarry(later.causelineRecord(), later.causelineTick(), new Recorded(record));
+      all.addAll(named(record));
+      Recorded recorded = new Recorded(actsOnAll && at == count ? all : named(record));
+      later.causelineCarry(later.causelineRecord(), later.causelineTick(), recorded);
     }
   }
 

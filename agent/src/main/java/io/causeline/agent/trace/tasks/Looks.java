@@ -1,6 +1,7 @@
 package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Completion;
@@ -15,6 +16,11 @@ import io.causeline.recorder.jit.DontInline;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A look that finds a future done, or a thread ended, orders as a wait does. It reads no result, so
@@ -58,6 +64,32 @@ public final class Looks {
 
   /** Whether the running code's look at a complete future may add to its past. */
   public static boolean counts(Object future) {
+    return mayAddToPast(future) && !isLibrarys();
+  }
+
+  /** Only woven code calls this. A try to complete a future has found it done if it has failed. */
+  public static boolean afterTry(Object future, @Nullable Object unused, boolean succeeded) {
+    try {
+      boolean isFollowed =
+          future instanceof CompletableFuture
+              || future instanceof FutureTask
+              || future instanceof ForkJoinTask
+              || (future instanceof AtomicReference && future instanceof Noted);
+      if (!succeeded && isFollowed && mayAddToPast(future)) {
+        follow(future);
+      }
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+    }
+    return succeeded;
+  }
+
+  /** The same for a try to cancel it. */
+  public static boolean afterTry(Object future, boolean unused, boolean succeeded) {
+    return afterTry(future, null, succeeded);
+  }
+
+  private static boolean mayAddToPast(Object future) {
     Object note = Outcomes.get(future);
     if (note == null
         ? !Outcomes.needsNote(future)
@@ -70,8 +102,7 @@ public final class Looks {
     return !frame.stack.isLooking
         && frame.isRecorded()
         && !OwnFutures.isPutOffHere(note)
-        && !(note instanceof Completion sends && Waits.hasTaken(frame, sends))
-        && !isLibrarys();
+        && !(note instanceof Completion sends && Waits.hasTaken(frame, sends));
   }
 
   /** Call it if the look {@link #counts}. */
