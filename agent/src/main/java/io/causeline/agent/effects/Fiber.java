@@ -118,7 +118,7 @@ public final class Fiber {
     }
     Frame frame = Continuation.begin(setUp == null ? SetUp.unknown() : setUp, woken, null, null);
     frame.continuation.witness = deeds;
-    if (woken != null && (setUp == null || !setUp.includesAll(woken))) {
+    if (woken != null && latest != null && (setUp == null || !setUp.includesAll(woken))) {
       deeds.afterWait();
     }
     Run run = new Run(this, RUNNING.get(), frame);
@@ -151,6 +151,8 @@ public final class Fiber {
 
   /** Notes that it ends, in its last run. */
   void finish() {
+    // Its observers run next, and may read other fibers' exits.
+    isEnding = false;
     if (children != null) {
       children.join();
       children = null;
