@@ -8,8 +8,8 @@ import static io.causeline.engine.Services.reads;
 import static io.causeline.engine.Services.stores;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
@@ -123,7 +123,9 @@ class StoredWritesTest {
                   () -> {
                     Scene scene = overtake(rule, busyAt, oneNode, itsOwn ? 2 : 1, millis);
                     assertThat(verdictIn(scene)).doesNotContain("?");
-                    assertThat(scene.reports()).hasSize(violated ? 1 : 0).allMatch(Report::complete);
+                    assertThat(scene.reports())
+                        .hasSize(violated ? 1 : 0)
+                        .allMatch(Report::complete);
                   }));
         }
       }
@@ -200,8 +202,7 @@ class StoredWritesTest {
   private static Scene beginWith(int busyKeyEvents, String rule) throws RuleException {
     EngineConfig config = new EngineConfig(256 << 20);
     config.busyKeyEvents = busyKeyEvents;
-    Scene scene =
-        new Scene(config, "rule r { %s }".formatted(rule));
+    Scene scene = new Scene(config, "rule r { %s }".formatted(rule));
     scene.pass(ofSeconds(6));
     return scene;
   }

@@ -39,7 +39,8 @@ final class CallMarks {
       for (MethodNode method : type.methods) {
         for (AbstractInsnNode step : method.instructions.toArray()) {
           if (step instanceof MethodInsnNode call
-              && isOwner.test(call.owner) && methods.contains(call.name + call.desc)) {
+              && isOwner.test(call.owner)
+              && methods.contains(call.name + call.desc)) {
             mark.accept(method, call);
           }
         }
@@ -53,7 +54,8 @@ final class CallMarks {
   }
 
   /** It reads only the constants. */
-  private static boolean namesAny(ClassReader reader, Predicate<String> isOwner, Set<String> methods) {
+  private static boolean namesAny(
+      ClassReader reader, Predicate<String> isOwner, Set<String> methods) {
     char[] room = new char[reader.getMaxStringLength()];
     for (int item = 1; item < reader.getItemCount(); item++) {
       int at = reader.getItem(item);

@@ -150,8 +150,8 @@ public final class Coverage {
   }
 
   /**
-   * How long before a {@code persists} of this time, or later, a query or a recovery may have read its
-   * event. The read itself may be lost.
+   * How long before a {@code persists} of this time, or later, a query or a recovery may have read
+   * its event. The read itself may be lost.
    */
   public long readEarlyBy(long time) {
     return readEarlyBy(time, known.crossings.writtenEarlierBy(time));

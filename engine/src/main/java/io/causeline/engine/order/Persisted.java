@@ -195,10 +195,7 @@ public record Persisted(
 
   /** Whether it may lead to a record with a lower clock, or an earlier one of its node. */
   boolean mayLeadBack() {
-    return doubt != null
-        || !sure.isEmpty()
-        || !possible.isEmpty()
-        || othersFrom != Long.MAX_VALUE;
+    return doubt != null || !sure.isEmpty() || !possible.isEmpty() || othersFrom != Long.MAX_VALUE;
   }
 
   /**

@@ -221,7 +221,8 @@ public final class Recoveries {
       return null;
     }
     long begun = open.stream().mapToLong(OpenWrite::clock).min().orElseThrow();
-    List<Vertex> writes = graph.findAll(open.stream().mapToLong(OpenWrite::record).toArray(), begun);
+    List<Vertex> writes =
+        graph.findAll(open.stream().mapToLong(OpenWrite::record).toArray(), begun);
     Doubt doubt = null;
     for (Reading reading : readings(graph, writes, begun, to)) {
       if (reading.starts().stream().anyMatch(it -> mayLead(graph, it, record))) {

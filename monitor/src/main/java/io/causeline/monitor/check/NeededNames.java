@@ -18,7 +18,10 @@ public final class NeededNames {
   private List<String> found = List.of();
   private Map<String, Set<String>> unknown = Map.of();
 
-  /** For each type or kind in the rules that has any, the names that no JVM has had. Read it with {@link KindNames#lacking}. */
+  /**
+   * For each type or kind in the rules that has any, the names that no JVM has had. Read it with
+   * {@link KindNames#lacking}.
+   */
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
   public Map<String, Set<String>> unknown(Rulebook.Edition rules, View view) {
     List<String> latest = view.storage().agentNotes().foundNames();

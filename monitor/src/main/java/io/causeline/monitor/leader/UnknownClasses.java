@@ -124,7 +124,10 @@ public final class UnknownClasses {
   }
 
   private static boolean shows(Sighting seen, String name) {
-    return seen.kind().equals(name) || KindNames.ofActors(seen.kind()).equals(name) || seen.isA(name) || seen.isOfActorClass(name);
+    return seen.kind().equals(name)
+        || KindNames.ofActors(seen.kind()).equals(name)
+        || seen.isA(name)
+        || seen.isOfActorClass(name);
   }
 
   private List<Gap> changes(View view, Rulebook.Edition rules, long now) {

@@ -152,7 +152,8 @@ public final class HandlerEvents {
   }
 
   /** The first confirmation of an atomic write proves all its events, before any callback runs. */
-  private static void recordRestOfWrite(Frame frame, long first, List<Long> ofFirst, int count, int site) {
+  private static void recordRestOfWrite(
+      Frame frame, long first, List<Long> ofFirst, int count, int site) {
     Object actor = Objects.requireNonNull(frame.traced).instance();
     Iterator<?> callbacks = ((Collection<?>) Reflect.call(actor, "pendingInvocations")).iterator();
     callbacks.next();
