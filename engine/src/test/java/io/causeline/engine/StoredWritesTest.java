@@ -116,7 +116,7 @@ class StoredWritesTest {
           boolean itsOwn = way % 2 == 0;
           boolean oneNode = way / 2 % 2 == 0;
           int busyAt = way < 4 ? 64 : 1;
-          boolean violated = ifRecovered.get(rule).charAt(itsOwn ? 0 : 1) == 'V';
+          boolean violated = ifRecovered.getOrDefault(rule, "").charAt(itsOwn ? 0 : 1) == 'V';
           tests.add(
               dynamicTest(
                   "%s, %d ms, way %d".formatted(rule, millis, way),
