@@ -6,13 +6,16 @@ for each second, and nothing moves between monitors that are equally short of ti
 
 Five monitors warm up on three cores under a tape of the reference load, and are then left two. With
 those they judge about CAPACITY (600,000) messages a second; FACTOR=1.25 shows the figure on another
-machine. Then comes a burst of FACTOR (6) times that, for LENGTH (12) seconds. The backlog must drain
-in at most twice the time that the capacity allows. It needs 4 cores, 10 GB of disk, and up to eight minutes.
-CONTROL=1 has a burst of 0.8 times the capacity. TAPE names a folder that keeps the tape.
+machine. Then comes a burst of FACTOR (6) times that, for LENGTH (12) seconds. Until its backlog has
+drained they must judge 80% of the capacity, and take no node for silent. It needs 4 cores, 10 GB of
+disk, and up to eight minutes.
+CONTROL=1 has a burst of 0.8 times the capacity, which must drain in 20 s. SEED fixes the flows, and
+TAPE names a folder that keeps the tape for further runs with the same settings.
 """
 
 import sys
 import time
+from pathlib import Path
 
 sys.dont_write_bytecode = True
 from harness.processes import execute
@@ -28,9 +31,12 @@ IDEAL = max(0, FACTOR - 1) * LENGTH
 with Stressed(3, setting("HEAP", "1500m")) as c:
     tape = setting("TAPE", str(c.work / "tape"))
     load = f"--nodes 100 --rate {BASE} --actors 300000 --ramp 30 --seconds {35 + LENGTH}"
+    load += f" --seed {setting('SEED', 1)}"
     burst = f"--burst {RATE / BASE:g} --burst-start 30 --burst-seconds {LENGTH}"
     cores = ",".join(map(str, c.own + c.rest))
-    execute("taskset", "-c", cores, c.program, "tape", "record", tape, *f"{load} {burst}".split())
+    if not Path(tape).exists():
+        record = ["tape", "record", tape, *f"{load} {burst}".split()]
+        execute("taskset", "-c", cores, c.program, *record)
     c.up()
     player = c.spawn(
         "truth",
@@ -57,9 +63,12 @@ with Stressed(3, setting("HEAP", "1500m")) as c:
     c.complaints()
     last = c.rows[-1]
     goodput = RATE * (min(END, last["judged"]) - BURST_AT) / (last["t"] - BURST_AT)
+    silent = max(row["silent"] for row in c.rows)
     say(
-        f"Offered {RATE:,.0f} a second; judged {goodput:,.0f}.",
+        f"Offered {RATE:,.0f} a second; judged {goodput:,.0f}, or {goodput / CAPACITY:.0%} of the capacity.",
+        f"Up to {silent} nodes were silent.",
         f"{last['t'] - END:.0f} s after the burst it was {'drained' if drained else 'not drained'},",
         f"where the capacity allows {IDEAL:.0f} s. The greatest lag was {max(max(it['lags']) for it in c.rows):.0f} s.",
     )
-sys.exit(0 if drained and last["t"] - END <= allowed else 1)
+kept_pace = CONTROL or goodput >= 0.8 * CAPACITY
+sys.exit(0 if drained and last["t"] - END <= allowed and kept_pace and not silent else 1)

@@ -87,6 +87,35 @@ final class Faults {
     return (double) Slices.MICROS / cost;
   }
 
+  /**
+   * The monitors share too few cores with each other and their collectors. Each runs only in short
+   * spells, and has more to judge than it can. The long stalls come once there is a backlog: before
+   * that, nothing tells one from a monitor that has died.
+   */
+  void starve(long lasting) {
+    long stallMax = dice.between(SECOND, 3 * SECOND);
+    long cost = dice.between(100 * MILLI, 250 * MILLI);
+    tell("all monitors stall for up to %d µs, and a slice takes %d".formatted(stallMax, cost), lasting);
+    long start = timeline.now();
+    for (SimMonitor monitor : world.monitors) {
+      monitor.microsPerSlice = cost;
+      runBriefly(monitor, stallMax, start + lasting / 4, start + lasting);
+    }
+  }
+
+  private void runBriefly(SimMonitor monitor, long stallMax, long longFrom, long end) {
+    timeline.after(
+        world.dice.between(50 * MILLI, 400 * MILLI),
+        () -> {
+          long longest = timeline.now() > longFrom && world.dice.chance(0.1) ? stallMax : 300 * MILLI;
+          long stall = Math.min(end - timeline.now(), world.dice.between(MILLI, longest));
+          if (stall > 0) {
+            monitor.stall(stall);
+            timeline.after(stall, () -> runBriefly(monitor, stallMax, longFrom, end));
+          }
+        });
+  }
+
   /** Cuts off most nodes, from monitors that have little time to spare, now or later. */
   void backlog(long lasting) {
     long cost = MONITORS * dice.between(7_000, 9_500);

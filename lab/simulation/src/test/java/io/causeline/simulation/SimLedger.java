@@ -187,8 +187,8 @@ final class SimLedger implements AutoCloseable {
   }
 
   private boolean linked(SimMonitor one, SimMonitor other) {
-    return one.running()
-        && other.running()
+    return one.staysInRaft()
+        && other.staysInRaft()
         && !one.cannotVote
         && !other.cannotVote
         && world.reaches(one.name, other.name)

@@ -21,7 +21,9 @@ import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -34,6 +36,7 @@ final class SimMonitor {
   private static final int SLICES_TOGETHER = new EngineConfig(0).slicesTogether;
 
   private static final long WAKE_MICROS = 4 * Timeline.MILLI;
+  private static final long RAFT_TIMEOUT_MICROS = Timeline.SECOND;
 
   final String name;
   final Counters counters = new Counters();
@@ -77,6 +80,9 @@ final class SimMonitor {
   private final Timeline timeline;
   private final long wallClockError;
 
+  /** When it last lost its processor, if it still waits for one; otherwise 0. */
+  private long stalledAt;
+
   SimMonitor(World world, String name) {
     this.world = world;
     this.timeline = world.timeline;
@@ -111,6 +117,26 @@ final class SimMonitor {
     }
   }
 
+  /** No thread of it gets a processor for so long. Those that are at work count that as work. */
+  void stall(long micros) {
+    stalledAt = timeline.now();
+    pause(true);
+    timeline.after(
+        micros,
+        () -> {
+          stalledAt = 0;
+          if (process != null) {
+            process.loops.forEach(loop -> loop.busyMicros += loop.toiling ? micros : 0);
+          }
+          pause(false);
+        });
+  }
+
+  /** Whether the other voters count on it. They do not notice a short stall. */
+  boolean staysInRaft() {
+    return running() || (process != null && timeline.now() - stalledAt < RAFT_TIMEOUT_MICROS);
+  }
+
   void recoverSpeed() {
     microsPerMessage = 0;
     microsPerSlice = 0;
@@ -123,6 +149,7 @@ final class SimMonitor {
     private final long startedAt = timeline.now();
     private final ArrayDeque<Runnable> whilePaused = new ArrayDeque<>();
     private final Map<String, Long> lastArrivals = new HashMap<>();
+    private final List<Turns> loops = new ArrayList<>();
     final ClusterClock clock = new ClusterClock(this::monotonic);
     final SimLedger.Replica ledger = world.ledger.replica(SimMonitor.this, this::run);
     final Stages stages;
@@ -321,6 +348,7 @@ final class SimMonitor {
       @Override
       public void start(LongSupplier given) {
         turn = given;
+        loops.add(this);
         schedule(timeline.now());
       }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.Share;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -31,6 +32,7 @@ final class Simulation {
   private static final long FAULT_MAX = 14 * SECOND;
   private static final long CAUGHT_UP = 3 * SECOND;
   private static final long BURST = 30 * SECOND;
+  private static final long STARVING = 20 * SECOND;
 
   /** About 11 s of checked time, or twice that of unchecked time. */
   private static final int SMALL_LOG_PIECES = 200;
@@ -52,6 +54,8 @@ final class Simulation {
     DISASTER,
     /** Judging is too slow for half a minute: the backlog drains, and all get their reports. */
     BURST,
+    /** In a burst all threads wait for cores: nobody is given up, and the backlog drains. */
+    STARVED,
     /** Two monitors fail in such a burst: all get their reports still. */
     TAKEOVER_BEHIND,
     /** Judging is too slow for longer than the logs reach: only what they drop is given up. */
@@ -215,6 +219,7 @@ final class Simulation {
         pass(8 * SECOND);
       }
       case BURST -> burst();
+      case STARVED -> starve();
       case TAKEOVER_BEHIND -> {
         faults.burst(BURST);
         pass(world.faultDice.between(BURST / 3, BURST));
@@ -241,10 +246,27 @@ final class Simulation {
     assertThat(world.monitors.stream().mapToLong(it -> it.slicesJudgedSlowly).average().orElse(0))
         .as("slices judged in the burst")
         .isGreaterThan(0.8 * capacity * BURST / Slices.MICROS);
-    // At twice the load's pace, each second takes one off the backlog.
+    drainAtTwiceThePace();
+  }
+
+  /** Each second then takes one off the backlog. */
+  private void drainAtTwiceThePace() {
     world.monitors.forEach(it -> it.microsPerSlice = Slices.MICROS / 2);
     drain(1);
     world.monitors.forEach(SimMonitor::recoverSpeed);
+  }
+
+  private void starve() {
+    faults.starve(STARVING);
+    for (long end = timeline.now() + STARVING + PROMISE / 2; timeline.now() < end; ) {
+      pass(Slices.MICROS);
+      assertThat(world.ledger.view().workers()).as("workers").hasSameSizeAs(world.monitors);
+      assertThat(world.ledger.roster())
+          .as("silent nodes")
+          .noneMatch(node -> node.status() == NodeState.Status.SILENT);
+      assertThat(world.monitors).as("shares").allMatch(it -> standing(it).share().parts() == Share.PARTS);
+    }
+    drainAtTwiceThePace();
   }
 
   /** An agent finds out only by its timeout that its old connection is dead. */
@@ -310,7 +332,9 @@ final class Simulation {
   }
 
   private void checkSettled(long mendedAt) {
-    if (scenario == Scenario.BURST || scenario == Scenario.TAKEOVER_BEHIND) {
+    if (scenario == Scenario.BURST
+        || scenario == Scenario.STARVED
+        || scenario == Scenario.TAKEOVER_BEHIND) {
       // Whether a node that joins has run unheard is not known until its first batch is read.
       assertThat(world.ledger.gaps.values())
           .map(Gap::cause)
@@ -325,6 +349,9 @@ final class Simulation {
     assertThat(world.ledger.checkedThrough())
         .as("checkedThrough")
         .isGreaterThan(timeline.now() - PROMISE / 2);
+    // That may stand on the overdue gap alone.
+    assertThat(lag()).as("the backlog that is left").isLessThan(CAUGHT_UP);
+    assertThat(world.monitors).as("late checking").noneMatch(SimMonitor::isCheckingLate);
     for (SimMonitor monitor : world.monitors) {
       assertThat(monitor.counters.snapshot()).containsEntry("internalErrorsTotal", 0L);
     }

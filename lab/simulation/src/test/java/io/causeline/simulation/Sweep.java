@@ -17,6 +17,7 @@ public final class Sweep {
   static final List<Scenario> HARDER =
       List.of(
           Scenario.BURST,
+          Scenario.STARVED,
           Scenario.TAKEOVER_BEHIND,
           Scenario.FULL_LOG,
           Scenario.BACKLOG,

@@ -6,6 +6,7 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Load;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Overload;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,7 +46,10 @@ public final class Staffing {
   private static final long REGROUPING_MICROS = 2 * Timing.RETRY;
 
   private final Map<String, Long> fitSince = new HashMap<>();
-  private final Map<String, Long> unfitSince = new HashMap<>();
+  private final Map<String, Absence> absences = new HashMap<>();
+
+  /** The oldest is from before a monitor that is missed now fell silent. */
+  private final ArrayDeque<Backlog> backlogs = new ArrayDeque<>();
 
   private @Nullable String leader;
 
@@ -53,6 +57,12 @@ public final class Staffing {
   private long disruptedAt = Long.MIN_VALUE / 2;
 
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
+
+  /** How far behind an overloaded cluster was; 0 if it was not overloaded. */
+  private record Backlog(long at, long micros) {}
+
+  /** {@code spareMicros} is how long the cluster loses little by waiting for that worker. */
+  private record Absence(long since, long spareMicros) {}
 
   /**
    * What else is known of the cluster.
@@ -110,7 +120,7 @@ public final class Staffing {
     }
     int load = medianLoad(workers, fit);
     removeBadlyLinked(workers, fit);
-    noteFitness(workers, fit.keySet(), now);
+    noteFitness(workers, fit.keySet(), spareMicros(live, now), now);
 
     List<String> chosen = new ArrayList<>(fit.keySet());
     chosen.removeIf(name -> !workers.contains(name) && !signs.isIdle && !isCalm(name, now));
@@ -128,34 +138,48 @@ public final class Staffing {
     // Moving a worker's share costs more than a short wait if the others could not carry it.
     boolean patient =
         best.size() < MonitorState.COPIES || load >= Load.BUSY_PERCENT || overloaded || regrouping;
-    // In a long backlog nothing is in time anyway, and a takeover would replay much of it.
-    long spare =
-        Math.min(Overload.leastBacklog(live.values()) - Timing.OVERLOADED, SPARE_MICROS_MAX);
-    unfitSince.forEach(
-        (name, since) -> {
+    absences.forEach(
+        (name, absence) -> {
           // One that is not heard may only be starved too, or be collecting the garbage of a burst.
           MonitorState standing = live.get(name);
-          boolean mayBeSlow =
-              signs.isStarved || (overloaded && now - since < Math.max(PAUSE_MICROS, spare));
+          long away = now - absence.since;
+          boolean isSpared = away < absence.spareMicros;
+          boolean mayBeSlow = signs.isStarved || isSpared || (overloaded && away < PAUSE_MICROS);
           boolean alive = standing != null || (mayBeSlow && !signs.hasStopped.test(name));
           // One that has restarted is cold, and would hold up those that are under way.
           boolean cold =
               standing != null && standing.judging().held() == 0 && underWay && !regrouping;
-          if (patient && alive && !cold && now - since < Math.max(STUMBLE_MICROS, spare)) {
+          if (alive && !cold && (isSpared || (patient && away < STUMBLE_MICROS))) {
             best.add(name);
           }
         });
     return fit.isEmpty() ? List.of() : List.copyOf(best);
   }
 
-  private void noteFitness(List<String> workers, Set<String> fit, long now) {
+  /**
+   * Overloaded monitors have no time for another's partitions, and a takeover replays more the
+   * further they are behind. So they wait as long as they were behind. That is taken from before
+   * the absence, which makes even a healthy cluster late, and an overloaded one idle.
+   */
+  private long spareMicros(Map<String, MonitorState> live, long now) {
+    boolean isOverloaded = Overload.holds(live.values());
+    backlogs.add(new Backlog(now, isOverloaded ? Overload.leastBacklog(live.values()) : 0));
+    Backlog before = backlogs.remove();
+    while (!backlogs.isEmpty() && now - backlogs.element().at > Timing.MONITOR_SILENT) {
+      before = backlogs.remove();
+    }
+    backlogs.addFirst(before);
+    return Math.min(before.micros, SPARE_MICROS_MAX);
+  }
+
+  private void noteFitness(List<String> workers, Set<String> fit, long spareMicros, long now) {
     disruptedAt = fit.isEmpty() ? now : disruptedAt;
-    unfitSince
+    absences
         .keySet()
         .removeIf(name -> fit.isEmpty() || fit.contains(name) || !workers.contains(name));
     workers.stream()
         .filter(name -> !fit.contains(name))
-        .forEach(name -> unfitSince.putIfAbsent(name, now));
+        .forEach(name -> absences.putIfAbsent(name, new Absence(now, spareMicros)));
     fitSince.keySet().retainAll(fit);
     fit.forEach(name -> fitSince.putIfAbsent(name, now));
   }

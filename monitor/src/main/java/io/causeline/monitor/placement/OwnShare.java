@@ -142,10 +142,13 @@ public final class OwnShare {
     long passed =
         readings.isEmpty() ? 0 : Math.min(Timing.QUICK_RETRY, now - readings.getLast().at);
     long excess = passed * (own.percent() - compared - NOISE_PERCENT) / 100;
-    excessMicros = counts ? Math.max(0, Math.min(EXCESS_MICROS_MAX, excessMicros + excess)) : 0;
+    // Others that cannot keep pace themselves pay that much more for each partition that moves.
+    int need = areIdle ? 0 : median(sorted(workers, it -> it.load().need()));
+    long excessMax = EXCESS_MICROS_MAX * Math.max(100, need) / 100;
+    excessMicros = counts ? Math.max(0, Math.min(excessMax, excessMicros + excess)) : 0;
     readings.add(new Reading(now, own, others));
     readings.removeIf(it -> now - it.at > RAISED_OVER_MICROS);
-    if (excessMicros == EXCESS_MICROS_MAX && isLate) {
+    if (excessMicros == excessMax && isLate) {
       lower(areIdle, nextSlice, now);
     } else if (share.parts() < Share.PARTS
         && now - Math.max(loweredAt, raisedAt) >= kept(isLate, others)) {

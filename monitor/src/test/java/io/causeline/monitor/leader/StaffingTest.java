@@ -104,6 +104,26 @@ class StaffingTest {
   }
 
   @Test
+  void overloadedMonitorsWaitForASilentOneAsLongAsTheyWereBehind() {
+    ALL.forEach(name -> judges(name, 100, 4 * SECOND));
+    after(3);
+    // They soon wait for its slices, and then no longer look overloaded.
+    ALL.forEach(name -> judges(name, 40, 5 * SECOND));
+    live.remove("d");
+    assertThat(after(4)).isEqualTo(ALL);
+    assertThat(after(1)).containsExactly("a", "b", "c", "e");
+  }
+
+  @Test
+  void aBacklogThatCameOfItsSilenceIsNoReasonToWait() {
+    ALL.forEach(name -> judges(name, 80, 0));
+    after(3);
+    ALL.forEach(name -> judges(name, 80, 2 * SECOND));
+    live.remove("d");
+    assertThat(after(1)).containsExactly("a", "b", "c", "e");
+  }
+
+  @Test
   void aNewLeaderTakesOutOnlyTheDeadAndWaitsForThoseThatHaveYetToFindIt() {
     staffing.noteLeader("a", now);
     live.remove("e");
@@ -122,7 +142,15 @@ class StaffingTest {
     return new Staffing.Signs(false, isStarved, stopped::contains);
   }
 
+  private void judges(String name, int load, long backlog) {
+    stands(name, load, new MonitorState.Judging(1, 0, 1, 1, 1, backlog));
+  }
+
   private void stands(String name, int load, String... unheard) {
+    stands(name, load, MonitorState.Judging.NONE, unheard);
+  }
+
+  private void stands(String name, int load, MonitorState.Judging judging, String... unheard) {
     live.put(
         name,
         new MonitorState(
@@ -133,7 +161,7 @@ class StaffingTest {
             Load.of(load),
             Share.FULL,
             List.of(unheard),
-            MonitorState.Judging.NONE,
+            judging,
             ChainTip.NONE_OF_ANY));
   }
 

@@ -54,6 +54,13 @@ class OwnShareTest {
   }
 
   @Test
+  void othersThatCannotKeepPaceEitherGetItsPartitionsOnlyIfItStaysSlower() {
+    others = Collections.nCopies(4, standing(new Load(50, 400), Share.FULL));
+    assertThat(after(5, 10, 70)).isEqualTo(Share.PARTS);
+    assertThat(after(5, 10, 70)).isLessThan(Share.PARTS);
+  }
+
+  @Test
   void atHalfSpeedItTakesHalfAndStaysThere() {
     assertThat(after(3, 2, 70)).isEqualTo(6);
     isLate = false;
@@ -182,7 +189,10 @@ class OwnShareTest {
   }
 
   private static MonitorState standing(int percent, Share share) {
-    var load = Load.of(percent);
+    return standing(Load.of(percent), share);
+  }
+
+  private static MonitorState standing(Load load, Share share) {
     return new MonitorState(
         true,
         true,
