@@ -34,7 +34,7 @@ Counters by the hour would make a time's groups constant. At a third of a second
 
 A story's time does not depend on the number of reports, but on how much time it searches, even if that is nearly empty. With 35 minutes of records, most of them idle, a key's story took 1.8 to 3.7 s on crowded cores,
 of which about 0.3 s were processor time. It asks for 40 s of records in a round, and each round waits for at least two turns of the archive's thread, which are 4 ms apart or more.
-**This is now the slowest read, and is not mended.** A stretch could grow while its answers say that little was read; they do not say so yet.
+Answers now say how much they read, and a stretch doubles, up to ten minutes, while that is under 4 MB. `StoryTest.quietTimeIsSearchedInFewRounds` counts the rounds. The story was not timed again, and one over busy time gains nothing.
 
 One monitor with 768 MB then archived 27.6 million messages, and was restarted without its log on 2 crowded cores. One key's story took 13.2, 5.3 and 1.4 s in three tries in a row, a busy actor's 0.8 s, and the command 6.0 s.
 That archive had only 297 MB, and may all have been in the file cache. **An archive that is larger than memory has not been timed.**

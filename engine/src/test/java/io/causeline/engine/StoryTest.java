@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
@@ -271,6 +272,32 @@ class StoryTest {
     lossesDeletedThrough = Times.micros(start);
 
     assertThat(tell(SEVEN).losses()).extracting(Story.Loss::to).containsExactly(start);
+  }
+
+  @Test
+  void quietTimeIsSearchedInFewRounds() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.searchMicros = 3_600_000_000L;
+    Scene quiet = new Scene(config, RULE);
+    quiet.east.start("Dock", 1).wakes().sends(new Release(7));
+    quiet.pass(ofSeconds(35 * 60));
+    int[] stretches = {0};
+    Story story =
+        quiet.engine.story(
+            StoryQuery.ofKey("7", "1h"),
+            captured,
+            all ->
+                new SceneSources(
+                    quiet,
+                    message -> {
+                      stretches[0] += message[0] == 0 ? 1 : 0;
+                      return all.apply(message);
+                    },
+                    size -> {},
+                    0));
+
+    assertThat(story.matches()).hasSize(1);
+    assertThat(stretches[0]).as("messages that ask for a scan").isBetween(1, 15);
   }
 
   @Test

@@ -32,6 +32,9 @@ public final class ScanReply {
   /** The latest slice that was read from an archive, which keeps no batch that has only a loss. */
   public long lastArchived;
 
+  /** The bytes of the batches that were searched. */
+  public long bytesRead;
+
   /** A time of which a node has not recorded everything. */
   public record Lost(int node, long from, long to, String reason) {}
 
@@ -47,6 +50,7 @@ public final class ScanReply {
     out.varint(losses.size());
     losses.forEach(it -> out.varint(it.node).signed(it.from).signed(it.to).text(it.reason));
     out.varint(stoppedAt).varint(latestEarlier).varint(firstKept).varint(lastArchived);
+    out.varint(bytesRead);
   }
 
   /** Adds one monitor's part. */
@@ -62,5 +66,6 @@ public final class ScanReply {
     latestEarlier = Math.max(latestEarlier, in.varint());
     firstKept = Math.min(firstKept, in.varint());
     lastArchived = Math.max(lastArchived, in.varint());
+    bytesRead += in.varint();
   }
 }

@@ -26,6 +26,9 @@ final class Matches {
 
   private static final int SLICES_MOST = 6_000;
 
+  /** Reading less than this takes less time than the round's messages do. */
+  private static final long FEW_BYTES = 4 << 20;
+
   /** So many slices at a time are read before the first, if one may hold a later record. */
   private static final int SLICES_BEFORE = 20;
 
@@ -49,7 +52,8 @@ final class Matches {
   void find(LongConsumer progress, Consumer<Collection<Vertex>> soFar) {
     long first = scan.slices().first();
     long last = Math.min(scan.slices().last(), scan.before().slice());
-    long stretch = SLICES_LEAST;
+    long usual = SLICES_LEAST;
+    long stretch = usual;
     while (last >= first && !hasMore) {
       Span slices = new Span(Math.max(first, last - stretch + 1), last);
       int before = found.size();
@@ -62,7 +66,8 @@ final class Matches {
       }
       first = Math.max(first, firstKept);
       last = slices.first() - 1;
-      stretch = Math.max(stretch, Math.min(SLICES_MOST, (last - first) / STRETCHES));
+      usual = Math.max(usual, (last - first) / STRETCHES);
+      stretch = Math.min(SLICES_MOST, Math.max(usual, reply.bytesRead < FEW_BYTES ? 2 * stretch : 0));
       progress.accept(Math.max(scan.from(), Slices.firstMicro(slices.first())));
     }
   }

@@ -26,7 +26,7 @@ public enum Topic {
   TIME_ASKED,
   TIME_TOLD;
 
-  public static final int PROTOCOL_VERSION = 15;
+  public static final int PROTOCOL_VERSION = 16;
 
   private static final Topic[] ALL = values();
 

@@ -162,6 +162,7 @@ final class ValueScan {
 
   /** Returns false if the batch is gone, or cannot be read. */
   private boolean search(long slice, byte @Nullable [] batch) {
+    reply.bytesRead += batch == null ? 0 : batch.length;
     try {
       return batch != null && (!sieve.holds(batch, code) || decode(slice, batch));
     } catch (WireException unreadable) {
