@@ -47,6 +47,5 @@ The find, with five cold monitors on two cores where it asks for three. One run 
 
 ## What is left
 
-A message that lies in a mailbox for over 2 minutes still gives its violation a gap. Under a window of time there is no news, so each message that lies there for 10 s is still sought in vain (mailbox-with-a-deadline).
-An outline could say that its slice has passed on all its first receives, and then no seek would be needed.
+A message that lies in a mailbox for over 2 minutes still gives its violation a gap. Under a window of time there is no news, and [the slices say which sends are worth seeking](../bugs/overload/mailbox-with-a-deadline.md).
 Messages that were sent within one microsecond cannot be told apart by news, and each needs a search: a first form of the test sent 4,000 at one instant, and had not ended after ten minutes.

@@ -21,7 +21,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a trigger costs does not grow with the time that its message lies in a mailbox. */
 class LongMailboxTest {
@@ -138,7 +137,6 @@ class LongMailboxTest {
 
   /** mailbox-with-a-deadline. Only an actor whose steps are counted tells its news. */
   @Test
-  @ExpectedToFail
   void norIsOneUnderAWindowOfTime() throws RuleException {
     assertFewQuestions("within 5m");
   }

@@ -32,7 +32,10 @@ final class FirstReceives {
     } else if (row.clock(cell) + SOUGHT_AFTER > key.moment.frontier()) {
       return row.clock(cell) + SOUGHT_AFTER;
     }
-    Vertex receive = Effects.firstReceive(key.graph(), key.vertex(cell));
+    Vertex receive =
+        key.scope.untoldReceives.mayHave(row.id(cell), row.clock(cell))
+            ? Effects.firstReceive(key.graph(), key.vertex(cell))
+            : null;
     row.words[at] = receive == null ? Stamp.UNKNOWN : receive.id;
     row.words[at + 1] = receive == null ? 0 : receive.actor;
     return Rows.NEVER;

@@ -142,7 +142,7 @@ final class TriggerLifecycle {
     } finally {
       limits.elementWork.spend(key.budget.end());
       limits.searchRoom.take(key.expectedBytes() - bytesBefore);
-      effort.spend(work() - workBefore, begunAt, key.hasWaited);
+      key.scope.searchMicros += effort.spend(work() - workBefore, begunAt, key.hasWaited);
     }
   }
 

@@ -6,6 +6,7 @@ import io.causeline.engine.loss.UnmonitoredWrites;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Announcement;
+import io.causeline.engine.protocol.IdRanges;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.Request;
@@ -36,6 +37,9 @@ final class Delivery {
 
   /** No clock falls along a path in this slice, unless the skew is more than this. */
   final long noFallWithin;
+
+  /** The sends that it may have received, without telling their keys. */
+  final IdRanges untoldSends;
 
   /** The most bytes that one partition has in it. */
   final int largestPart;
@@ -78,6 +82,7 @@ final class Delivery {
     renumberingBytes = in.blob();
     noFallWithin = in.signed();
     partitions = in.int64();
+    untoldSends = IdRanges.read(in);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       for (int array = 0; array < ARRAYS; array++) {
         offsets[ARRAYS * partition + array] = in.position();

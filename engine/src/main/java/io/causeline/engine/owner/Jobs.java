@@ -86,11 +86,15 @@ final class Jobs {
           Job job = jobs.get(item);
           job.pass.hasNews = true;
           workers[thread].beginJob();
+          long searchedBefore = job.pass.scope.searchMicros;
           job.pass.resume(workers[thread], () -> stopwatch.getAsLong() >= lateUntil);
+          long searched = job.pass.scope.searchMicros - searchedBefore;
           if (!job.deliveries.isEmpty()) {
             job.pass.take(job.deliveries, workers[thread]);
           }
-          busyMicros.add(stopwatch.getAsLong() - begunAt);
+          long taken = stopwatch.getAsLong() - begunAt;
+          job.pass.takingMicros = job.deliveries.isEmpty() ? job.pass.takingMicros : taken - searched;
+          busyMicros.add(taken);
         };
     long bytes = 0;
     int answered = 0;

@@ -15,6 +15,7 @@ import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -36,6 +37,9 @@ final class Pass {
 
   /** With more keys waiting it takes no further slice, which bounds their memory. */
   private static final int WAITING_MAX = 4_000;
+
+  /** In a turn, each rule's searches get this long, or as long as taking slices last took. */
+  private static final long SHARE_MICROS_MIN = Slices.MICROS / 10;
 
   final JudgedPartition scope;
   final Rows rows;
@@ -63,6 +67,9 @@ final class Pass {
   long silenceEndedAt;
 
   boolean isBehind;
+
+  /** How long its last turn with slices took, without the searches that it went on with. */
+  long takingMicros;
 
   /** Whether a row has ever found the memory used up. */
   boolean hasLackedRoom;
@@ -247,8 +254,9 @@ final class Pass {
   }
 
   /**
-   * Goes on with the keys whose answers have come. A late pass leaves the rest of them to the next
-   * turn once its time is up, since the present waits for this one to end.
+   * Goes on with the keys whose answers have come. A rule that has used up its share of the turn
+   * leaves the rest of its keys to the next, so that it delays no slice and no other rule. So does
+   * all of a late pass once its time is up, since the present waits for this turn to end.
    */
   void resume(Worker worker, BooleanSupplier timeIsUp) {
     if (answersOverdueBefore > 0 && waiting.size() <= FEW_WAITING) {
@@ -262,40 +270,49 @@ final class Pass {
     }
     List<Waiting> ready = List.copyOf(answered);
     answered.clear();
-    for (int at = 0; at < ready.size(); at++) {
-      if (scope.isLate && at > 0 && timeIsUp.getAsBoolean()) {
-        answered.addAll(ready.subList(at, ready.size()));
-        return;
+    Int2LongOpenHashMap spent = new Int2LongOpenHashMap(0);
+    long share = Math.max(SHARE_MICROS_MIN, takingMicros);
+    for (Waiting key : ready) {
+      if (scope.isLate
+          ? !spent.isEmpty() && (!answered.isEmpty() || timeIsUp.getAsBoolean())
+          : spent.get(key.share) >= share) {
+        answered.add(key);
+      } else {
+        long before = scope.searchMicros;
+        resume(key, worker);
+        spent.addTo(key.share, scope.searchMicros - before);
       }
-      Waiting key = ready.get(at);
-      key.takeAnswers();
+    }
+  }
+
+  private void resume(Waiting key, Worker worker) {
+    key.takeAnswers();
+    rows.load(key.key, worker.visit.row);
+    boolean waits =
+        worker.judge(scope, key.moment, key.reasons, key.graph, moment.lastSlice()) != null;
+    boolean hasMovedOn = key.moment.lastSlice() != moment.lastSlice();
+    // An actor that is watched only now may have stepped in the slices that were taken meanwhile.
+    if (key.watched.addAll(worker.visit.watched()) && hasMovedOn) {
+      key.laterReasons |= Visit.STEPS;
+    }
+    if (waits) {
+      store(worker.visit, Rows.AS_BEFORE);
+      asking.add(key);
+      return;
+    }
+    store(worker.visit, worker.visit.due);
+    waiting.remove(key.key);
+    largeRowsWaiting.remove(key.key);
+    if (hasMovedOn || key.laterReasons != 0) {
       rows.load(key.key, worker.visit.row);
-      boolean waits =
-          worker.judge(scope, key.moment, key.reasons, key.graph, moment.lastSlice()) != null;
-      boolean hasMovedOn = key.moment.lastSlice() != moment.lastSlice();
-      // An actor that is watched only now may have stepped in the slices that were taken meanwhile.
-      if (key.watched.addAll(worker.visit.watched()) && hasMovedOn) {
-        key.laterReasons |= Visit.STEPS;
-      }
-      if (waits) {
-        store(worker.visit, Rows.AS_BEFORE);
-        asking.add(key);
-        continue;
-      }
-      store(worker.visit, worker.visit.due);
-      waiting.remove(key.key);
-      largeRowsWaiting.remove(key.key);
-      if (hasMovedOn || key.laterReasons != 0) {
-        rows.load(key.key, worker.visit.row);
-        judge(
-            worker,
-            new Moment(
-                moment.lastSlice(), moment.frontier(), key.moment.frontier(), moment.horizon()),
-            key.laterReasons);
-        Waiting again = waiting.get(key.key);
-        if (again != null && (key.laterReasons & Visit.LOSSES) != 0) {
-          again.unsweptFrom = key.unsweptFrom;
-        }
+      judge(
+          worker,
+          new Moment(
+              moment.lastSlice(), moment.frontier(), key.moment.frontier(), moment.horizon()),
+          key.laterReasons);
+      Waiting again = waiting.get(key.key);
+      if (again != null && (key.laterReasons & Visit.LOSSES) != 0) {
+        again.unsweptFrom = key.unsweptFrom;
       }
     }
   }
@@ -342,6 +359,7 @@ final class Pass {
       kept = Math.min(kept, outline.retentionMicros());
       scope.slowHopsUntil = outline.hasSlowHops() ? frontier + Timing.PROMISE : scope.slowHopsUntil;
       scope.recentSteps.add(outline, delivery.stepped());
+      scope.untoldReceives.add(outline, delivery.untoldSends);
     }
     if (scope.coverage.crossings().hasOpenWrites()) {
       scope.coverage.crossings().tidy(judgedThrough());

@@ -3,6 +3,7 @@ package io.causeline.engine.owner;
 import io.causeline.engine.host.Moment;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Lookup;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -19,6 +20,9 @@ final class Waiting {
 
   /** The time of the key's first event. */
   final long since;
+
+  /** Whose share of the time its present round takes, as in {@link Lookup#share}. */
+  int share;
 
   /** The reasons for visits that have come up meanwhile. */
   int laterReasons;

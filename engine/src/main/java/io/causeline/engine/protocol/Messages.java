@@ -15,7 +15,7 @@ public final class Messages {
     REQUEST,
     /** To a slice's owner: a purpose, and the slice before which nothing is wanted for it. */
     WITHDRAWAL,
-    /** To either owner: a {@link Question}. */
+    /** To either owner: a {@link Question}. A slice's owner is then told whose share it takes. */
     QUESTION,
     /**
      * To a slice's owner: a {@link Question} for its archive, whether it is for the spare copies,
@@ -38,7 +38,8 @@ public final class Messages {
     EXTENT,
     /**
      * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Renumbering}
-     * as a blob, the error within which no clock falls, the partitions as bits, and for each three
+     * as a blob, the error within which no clock falls, the partitions as bits, the {@link
+     * IdRanges} of the sends whose receives are not told, and for each partition three
      * arrays of words, each after a word with its length: each first receive of an earlier slice's
      * send, as its key, the send, its record and its actor; each key with a {@link Cell}, and each
      * start or stop of an entity as its actor, record and tick.

@@ -101,13 +101,16 @@ public final class Effort {
     return stopwatch.getAsLong();
   }
 
-  public void spend(long amount, long begunAt, boolean hasWaited) {
+  /** Returns the time that it counts, which is none for a trigger that took next to no work. */
+  public long spend(long amount, long begunAt, boolean hasWaited) {
     work += amount;
-    if (hasWaited || amount > WORK_PER_TRIGGER) {
-      long taken = Math.min(CALL_MICROS_MAX, stopwatch.getAsLong() - begunAt);
-      micros += taken;
-      costs.addMicros(taken);
+    if (!hasWaited && amount <= WORK_PER_TRIGGER) {
+      return 0;
     }
+    long taken = Math.min(CALL_MICROS_MAX, stopwatch.getAsLong() - begunAt);
+    micros += taken;
+    costs.addMicros(taken);
+    return taken;
   }
 
   public void addTrigger() {

@@ -9,6 +9,7 @@ import io.causeline.engine.state.KeptSuspects;
 import io.causeline.engine.state.RecentSteps;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.engine.state.Sleepers;
+import io.causeline.engine.state.UntoldReceives;
 import io.causeline.engine.state.Watches;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -23,6 +24,7 @@ public final class JudgedPartition {
   public final Watches watches = new Watches();
   public final Sleepers sleepers = new Sleepers();
   public final RecentSteps recentSteps = new RecentSteps();
+  public final UntoldReceives untoldReceives = new UntoldReceives();
   public final EndedHistories ended = new EndedHistories();
   public final HeldBack heldBack = new HeldBack();
   public final KeptSuspects keptSuspects = new KeptSuspects();
@@ -33,6 +35,9 @@ public final class JudgedPartition {
 
   /** Until then it takes hops for slow, and its rows keep the paths between their events. */
   public long slowHopsUntil;
+
+  /** How long its searches and chains have taken so far. A late pass's are not timed. */
+  public long searchMicros;
 
   /** Whether this is a second pass, which has yet to catch up with the first. */
   public boolean isLate;

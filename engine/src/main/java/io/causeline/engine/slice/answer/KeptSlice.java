@@ -3,6 +3,7 @@ package io.causeline.engine.slice.answer;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
+import io.causeline.engine.protocol.IdRanges;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.slice.link.ClockFalls;
@@ -90,6 +91,7 @@ public final class KeptSlice {
   private SliceCells lateCells = SliceCells.NONE;
 
   private LongArrayList[] lateReceives = new LongArrayList[0];
+  private IdRanges untoldSends = IdRanges.ALL;
 
   /** It is kept for as long as {@link #records} are. */
   public UnreceivedEvents unreceived = UnreceivedEvents.NONE;
@@ -130,6 +132,7 @@ public final class KeptSlice {
   public void takeLate(OpenWitnesses witnesses) {
     lateCells = witnesses.cells.plus(witnesses.effects.cells).close();
     lateReceives = witnesses.lateReceives();
+    untoldSends = witnesses.untoldSends();
   }
 
   void dropCells() {
@@ -169,6 +172,7 @@ public final class KeptSlice {
     ByteWriter head = Messages.begin(new ByteWriter(outline.length + 32), Messages.Part.CELLS);
     head.int8(request.purpose().ordinal()).raw(outline, 0, outline.length);
     head.signed(falls.noneWithin()).int64(request.partitions());
+    untoldSends.write(head);
     // The message is large, so it is made in its exact size and never copied.
     int size = head.size();
     for (int partition : wanted) {

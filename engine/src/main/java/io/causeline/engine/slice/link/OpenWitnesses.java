@@ -2,6 +2,7 @@ package io.causeline.engine.slice.link;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.IdRanges;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -50,6 +51,11 @@ public final class OpenWitnesses {
   /** By partition: a key, its send, and the receive's record and actor, and so on. */
   private final LongArrayList[] lateReceives = new LongArrayList[Keys.PARTITIONS];
 
+  /** The sends that are received here, and whose keys are not told of that. */
+  private final LongArrayList untold = new LongArrayList(0);
+
+  private boolean leavesAnyUntold;
+
   public OpenCells cells = new OpenCells(new long[0], 0);
   public final EffectCells effects = new EffectCells();
 
@@ -73,6 +79,18 @@ public final class OpenWitnesses {
 
   void addReceive(long send, long receive, long actor) {
     add(send, receive, actor, 0);
+  }
+
+  /** For a receive that is offered to no other slice. An effect's negated record is left out. */
+  void leaveUntold(long send) {
+    if (Stamp.isRecord(send)) {
+      untold.add(send);
+    }
+  }
+
+  /** The same for receives that were not even looked at. */
+  void leaveAnyUntold() {
+    leavesAnyUntold = true;
   }
 
   /** Offers a receive to the event that began its sender's step, if that has this key. */
@@ -124,7 +142,7 @@ public final class OpenWitnesses {
     }
     effects.deal(shareOf);
     endWalks(shares[0]);
-    endSends(shares[0].sends);
+    giveUpSends(shares[0].sends);
     return Arrays.stream(shares, 1, shares.length)
         .filter(share -> share.walks.size() + share.sends.size() + share.effects.size() > 0)
         .toList();
@@ -137,6 +155,17 @@ public final class OpenWitnesses {
 
   private void endSends(IntArrayList some) {
     some.forEach((int at) -> sends.set(at, Stamp.NONE));
+  }
+
+  private void giveUpSends(IntArrayList some) {
+    some.forEach((int at) -> leaveUntold(sends.getLong(at)));
+    endSends(some);
+  }
+
+  /** Call it when the exchange is over. */
+  public IdRanges untoldSends() {
+    sends.forEach((long send) -> leaveUntold(send));
+    return leavesAnyUntold ? IdRanges.ALL : IdRanges.of(untold);
   }
 
   /** Call it when a round's replies are in. Its shares mean nothing afterwards. */
@@ -249,7 +278,10 @@ public final class OpenWitnesses {
         own.addElements(own.size(), receives.elements(), RECEIVE_WORDS * at, 2);
       }
     }
-    endSends(isSure ? share.sends : found);
+    endSends(found);
+    if (isSure) {
+      giveUpSends(share.sends);
+    }
     effects.takeReply(share.effects, in);
   }
 

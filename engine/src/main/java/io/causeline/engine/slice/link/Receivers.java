@@ -26,6 +26,9 @@ final class Receivers {
    */
   private long latest;
 
+  /** It is negative if some receive was later than that. */
+  private long tooLate;
+
   /** 1 if some slot {@linkplain io.causeline.engine.plan.Slot#needsFirstEffect needs} them. */
   private int withEffects;
 
@@ -39,6 +42,7 @@ final class Receivers {
       receives = new int[firstOf.length];
     }
     count = 0;
+    tooLate = 0;
     latest = sliceEnd + Cell.FIRST_RECEIVE_WITHIN - (OpenWitnesses.REACH_MAX + 1) * Slices.MICROS;
   }
 
@@ -49,7 +53,9 @@ final class Receivers {
       int position = candidates.at[at];
       int receivesCause = records.causeIndex(position) - 1 >>> 31;
       receives[end] = position;
-      end += (receivesCause | withEffects) & (int) (~(latest - records.clock(position)) >>> 63);
+      long early = latest - records.clock(position);
+      tooLate |= early;
+      end += (receivesCause | withEffects) & (int) (~early >>> 63);
     }
     count = end;
   }
@@ -58,6 +64,9 @@ final class Receivers {
   void find(Records records, OpenWitnesses open) {
     Arrays.fill(firstOf, 0, records.table.size(), PieceTable.ELSEWHERE);
     fromEarlier = 0;
+    if (tooLate < 0) {
+      open.leaveAnyUntold();
+    }
     for (int at = count - 1; at >= 0; at--) {
       long hop = records.hops.hop(receives[at]);
       if (Hops.causeAt(hop) != PieceTable.ELSEWHERE) {
@@ -92,6 +101,8 @@ final class Receivers {
         open.addEffect(cause, records.id(receive), actor, keyOfActor(records, receive));
       }
       return isRecent;
+    } else if ((hop & Hops.RECEIVES_CAUSE) != 0) {
+      open.leaveUntold(cause);
     }
     return false;
   }

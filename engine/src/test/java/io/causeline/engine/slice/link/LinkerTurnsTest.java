@@ -8,6 +8,7 @@ import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +37,10 @@ class LinkerTurnsTest extends OneSliceOwner {
     }
     long[] old = {FIRST, FIRST + 1, FIRST + 2, FIRST + 3};
     Letters letters = new Letters();
+    ByteWriter out = letters.begin("", Messages.Part.QUESTION).varint(1);
     new Question(Question.Kind.INCARNATIONS, Walk.ORDER, old, new long[] {7}, START, now, 0)
-        .write(letters.begin("", Messages.Part.QUESTION).varint(1));
+        .write(out);
+    out.signed(0);
     letters.send(owner::receive);
     while (!linking.isEmpty()) {
       linkAll();

@@ -7,11 +7,14 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QuestionStormTest extends OneSliceOwner {
   private final List<String> answered = new ArrayList<>();
@@ -51,6 +54,33 @@ class QuestionStormTest extends OneSliceOwner {
     assertThat(answered).contains("searcher");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {49, 4_096})
+  void aRuleWaitsForNoOtherRulesQuestions(int limit) {
+    microsPerReading = 25_000;
+    ask("costly", 500, limit);
+    ask("cheap", 1, limit);
+    tick();
+
+    assertThat(answered).contains("cheap");
+  }
+
+  @Test
+  void aQuestionThatIsRepeatedWhileItWaitsIsAnsweredOnce() {
+    microsPerReading = 25_000;
+    for (int repeat = 0; repeat < 5; repeat++) {
+      ask("impatient", 40, 49);
+    }
+    tick();
+    tick();
+    assertThat(answered).hasSize(1);
+
+    // The answer may have been lost.
+    ask("impatient", 40, 49);
+    tick();
+    assertThat(answered).hasSize(2);
+  }
+
   @Test
   void questionsThatDecodeLittleAreSharedForAsLongAsTheyFillTheirTurns() {
     microsPerReading = 25_000;
@@ -69,13 +99,16 @@ class QuestionStormTest extends OneSliceOwner {
     return linking.size();
   }
 
+  /** Each monitor asks for a rule of its own. */
   private void ask(String monitor, int times, int limit) {
     long[] record = {Stamp.record(1, 1)};
     var question =
         new Question(Question.Kind.PAST, Walk.OWN, new long[] {FIRST}, record, 0, now, limit);
     Letters letters = new Letters();
     for (int ticket = 0; ticket < times; ticket++) {
-      question.write(letters.begin(monitor, Messages.Part.QUESTION).varint(ticket));
+      ByteWriter out = letters.begin(monitor, Messages.Part.QUESTION).varint(ticket);
+      question.write(out);
+      out.signed(monitor.hashCode());
     }
     letters.send(owner::receive);
   }
