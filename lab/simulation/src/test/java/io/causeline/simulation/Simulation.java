@@ -156,6 +156,7 @@ final class Simulation {
                 * SECOND);
     booking = false;
     checkSettled(mendedAt);
+    checkDrained();
     assertThat(world.ledger.writesInLongRounds > 0).as("long rounds").isEqualTo(mayBeCalm);
     return new Outcome(
         world.oracle.violations,
@@ -349,9 +350,6 @@ final class Simulation {
     assertThat(world.ledger.checkedThrough())
         .as("checkedThrough")
         .isGreaterThan(timeline.now() - PROMISE / 2);
-    // That may stand on the overdue gap alone.
-    assertThat(lag()).as("the backlog that is left").isLessThan(CAUGHT_UP);
-    assertThat(world.monitors).as("late checking").noneMatch(SimMonitor::isCheckingLate);
     for (SimMonitor monitor : world.monitors) {
       assertThat(monitor.counters.snapshot()).containsEntry("internalErrorsTotal", 0L);
     }
@@ -409,6 +407,17 @@ final class Simulation {
           .as("unchecked share of new keys")
           .isZero();
     }
+  }
+
+  private void checkDrained() {
+    // A recent checkedThrough may stand on the overdue gap alone.
+    assertThat(lag()).as("the backlog that is left").isLessThan(CAUGHT_UP);
+    if (scenario == Scenario.BACKLOG) {
+      // Late checking gets only spare time, of which these have next to none.
+      world.monitors.forEach(it -> it.microsPerLinkedMessage = 0);
+      pass(PROMISE);
+    }
+    assertThat(world.monitors).as("late checking").noneMatch(SimMonitor::isCheckingLate);
   }
 
   private boolean allHoldTheirShare() {
