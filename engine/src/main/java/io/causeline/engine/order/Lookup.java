@@ -22,7 +22,9 @@ public final class Lookup {
    */
   public boolean ofSpares;
 
-  /** Stands for the rule that asks, or is 0 if none does. Each rule has its own share of the time. */
+  /**
+   * Stands for the rule that asks, or is 0 if none does. Each rule has its own share of the time.
+   */
   public int share;
 
   public final Reply reply = new Reply();

@@ -93,7 +93,8 @@ final class Jobs {
             job.pass.take(job.deliveries, workers[thread]);
           }
           long taken = stopwatch.getAsLong() - begunAt;
-          job.pass.takingMicros = job.deliveries.isEmpty() ? job.pass.takingMicros : taken - searched;
+          job.pass.takingMicros =
+              job.deliveries.isEmpty() ? job.pass.takingMicros : taken - searched;
           busyMicros.add(taken);
         };
     long bytes = 0;

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
-/** A set of records' ids in little room. It may hold more ids than it was given, and never fewer. */
+/**
+ * A set of records' ids in little room. It may hold more ids than it was given, and never fewer.
+ */
 public final class IdRanges {
   public static final IdRanges NONE = new IdRanges(new long[0]);
   public static final IdRanges ALL = new IdRanges(new long[] {Long.MIN_VALUE, Long.MAX_VALUE});

@@ -39,10 +39,10 @@ public final class Messages {
     /**
      * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Renumbering}
      * as a blob, the error within which no clock falls, the partitions as bits, the {@link
-     * IdRanges} of the sends whose receives are not told, and for each partition three
-     * arrays of words, each after a word with its length: each first receive of an earlier slice's
-     * send, as its key, the send, its record and its actor; each key with a {@link Cell}, and each
-     * start or stop of an entity as its actor, record and tick.
+     * IdRanges} of the sends whose receives are not told, and for each partition three arrays of
+     * words, each after a word with its length: each first receive of an earlier slice's send, as
+     * its key, the send, its record and its actor; each key with a {@link Cell}, and each start or
+     * stop of an entity as its actor, record and tick.
      */
     CELLS,
     /** From one key's owner to another: a list of the {@link Span}s whose states it lacks. */

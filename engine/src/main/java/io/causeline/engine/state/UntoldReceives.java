@@ -42,7 +42,8 @@ public final class UntoldReceives {
       long latest = Math.max(extent.latest(), Slices.lastMicro(lastSlice));
       recent.add(new Untold(extent.slice(), latest, sends));
     }
-    while (!recent.isEmpty() && recent.element().latest < Slices.lastMicro(lastSlice) - KEPT_MICROS) {
+    while (!recent.isEmpty()
+        && recent.element().latest < Slices.lastMicro(lastSlice) - KEPT_MICROS) {
       unknownThrough = Math.max(unknownThrough, recent.remove().latest);
     }
   }

@@ -67,7 +67,8 @@ final class Matches {
       first = Math.max(first, firstKept);
       last = slices.first() - 1;
       usual = Math.max(usual, (last - first) / STRETCHES);
-      stretch = Math.min(SLICES_MOST, Math.max(usual, reply.bytesRead < FEW_BYTES ? 2 * stretch : 0));
+      stretch =
+          Math.min(SLICES_MOST, Math.max(usual, reply.bytesRead < FEW_BYTES ? 2 * stretch : 0));
       progress.accept(Math.max(scan.from(), Slices.firstMicro(slices.first())));
     }
   }

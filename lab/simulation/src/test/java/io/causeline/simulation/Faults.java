@@ -95,7 +95,9 @@ final class Faults {
   void starve(long lasting) {
     long stallMax = dice.between(SECOND, 3 * SECOND);
     long cost = dice.between(100 * MILLI, 250 * MILLI);
-    tell("all monitors stall for up to %d µs, and a slice takes %d".formatted(stallMax, cost), lasting);
+    tell(
+        "all monitors stall for up to %d µs, and a slice takes %d".formatted(stallMax, cost),
+        lasting);
     long start = timeline.now();
     for (SimMonitor monitor : world.monitors) {
       monitor.microsPerSlice = cost;
@@ -107,7 +109,8 @@ final class Faults {
     timeline.after(
         world.dice.between(50 * MILLI, 400 * MILLI),
         () -> {
-          long longest = timeline.now() > longFrom && world.dice.chance(0.1) ? stallMax : 300 * MILLI;
+          long longest =
+              timeline.now() > longFrom && world.dice.chance(0.1) ? stallMax : 300 * MILLI;
           long stall = Math.min(end - timeline.now(), world.dice.between(MILLI, longest));
           if (stall > 0) {
             monitor.stall(stall);

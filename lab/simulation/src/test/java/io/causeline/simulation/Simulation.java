@@ -265,7 +265,9 @@ final class Simulation {
       assertThat(world.ledger.roster())
           .as("silent nodes")
           .noneMatch(node -> node.status() == NodeState.Status.SILENT);
-      assertThat(world.monitors).as("shares").allMatch(it -> standing(it).share().parts() == Share.PARTS);
+      assertThat(world.monitors)
+          .as("shares")
+          .allMatch(it -> standing(it).share().parts() == Share.PARTS);
     }
     drainAtTwiceThePace();
   }
