@@ -280,7 +280,7 @@ class StoryTest {
     config.searchMicros = 3_600_000_000L;
     Scene quiet = new Scene(config, RULE);
     quiet.east.start("Dock", 1).wakes().sends(new Release(7));
-    quiet.pass(ofSeconds(35 * 60));
+    quiet.pass(ofMinutes(35));
     int[] stretches = {0};
     Story story =
         quiet.engine.story(

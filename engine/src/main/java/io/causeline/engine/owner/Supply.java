@@ -20,6 +20,12 @@ final class Supply {
   /** After so many empty slices the next are likely to be empty too, and come as one run. */
   private static final int QUIET_SLICES = 5;
 
+  /**
+   * While this monitor's cells of the slices ahead take no more than this part of the heap for
+   * slices, their owners can keep those slices decoded, and as many before them.
+   */
+  private static final int PART_THAT_STAYS_DECODED = 64;
+
   private static final class Order {
     final List<Delivery> deliveries = new ArrayList<>();
     long asked;
@@ -113,6 +119,11 @@ final class Supply {
     if (passes.isEmpty() && orders.isEmpty()) {
       return;
     }
+    if (passes.stream().allMatch(pass -> isFarBehind(pass, situation))) {
+      // Linking further ahead would push out the records that the questions are about.
+      long decoded = config.sliceBytes / PART_THAT_STAYS_DECODED / (sliceBytes + 1);
+      room = Math.min(room, Math.max(most / 4, decoded));
+    }
     long ahead = quiet ? 1 : Math.max(1, room);
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
     NavigableMap<Long, Long> cursors = new TreeMap<>();
@@ -142,6 +153,11 @@ final class Supply {
     wanted.forEach(
         (slice, partitions) ->
             ask(slice, partitions, cursors.containsKey(slice), situation, letters));
+  }
+
+  /** Little that it finds is in time then, so the work that a slice takes matters most. */
+  private static boolean isFarBehind(Pass pass, Situation situation) {
+    return !pass.scope.isLate && situation.now() - Slices.lastMicro(pass.nextSlice) > Timing.OVERLOADED;
   }
 
   /** What has come for the slices at which a pass waits would be out of date when it goes on. */

@@ -157,10 +157,13 @@ public final class KeptSlices {
     // Late checking links old slices, and all key owners should still find them.
     List<KeptSlice> lastLinkedFirst = new ArrayList<>(slices.descendingMap().values());
     lastLinkedFirst.sort(Comparator.comparingLong(slice -> -slice.linkedAt));
+    long newest = lastLinkedFirst.isEmpty() ? 0 : lastLinkedFirst.get(0).number();
     for (KeptSlice slice : lastLinkedFirst) {
+      // In a backlog its questions come long after it was linked, but only a few slices later.
+      long passed = Math.min(now - slice.linkedAt, Math.abs(newest - slice.number()) * Slices.MICROS);
       Records records = slice.records;
       decodedRoom -= records == null ? 0 : records.heapBytes();
-      if (records != null && (decodedRoom < 0 || now - slice.linkedAt > DECODED_MICROS)) {
+      if (records != null && (decodedRoom < 0 || passed > DECODED_MICROS)) {
         slice.records = null;
         slice.unreceived = UnreceivedEvents.NONE;
         giveBack(records);

@@ -44,6 +44,20 @@ class KeptSlicesTest {
     assertThat(slices).filteredOn(it -> it.records != null).isEqualTo(slices.subList(4, 6));
   }
 
+  @Test
+  void aSliceStaysDecodedUntilLaterOnesAreLinkedHoweverLongThatTakes() {
+    KeptSlice early = keep(0);
+    early.records = new Records(types);
+    early.linkedAt = NOW;
+    keep(10).linkedAt = 2 * NOW;
+    kept.tidy(2 * NOW);
+    assertThat(early.records).isNotNull();
+
+    keep(100).linkedAt = 3 * NOW;
+    kept.tidy(3 * NOW);
+    assertThat(early.records).isNull();
+  }
+
   private KeptSlice keep(long number) {
     var extent = new Extent(number, number, IntList.of(), 0, 0, new long[0]);
     var slice = new KeptSlice(new Sealed(extent, List.of(), List.of(), List.of(), 0));
