@@ -157,7 +157,8 @@ final class Supply {
 
   /** Little that it finds is in time then, so the work that a slice takes matters most. */
   private static boolean isFarBehind(Pass pass, Situation situation) {
-    return !pass.scope.isLate && situation.now() - Slices.lastMicro(pass.nextSlice) > Timing.OVERLOADED;
+    return !pass.scope.isLate
+        && situation.now() - Slices.lastMicro(pass.nextSlice) > Timing.OVERLOADED;
   }
 
   /** What has come for the slices at which a pass waits would be out of date when it goes on. */

@@ -160,7 +160,8 @@ public final class KeptSlices {
     long newest = lastLinkedFirst.isEmpty() ? 0 : lastLinkedFirst.get(0).number();
     for (KeptSlice slice : lastLinkedFirst) {
       // In a backlog its questions come long after it was linked, but only a few slices later.
-      long passed = Math.min(now - slice.linkedAt, Math.abs(newest - slice.number()) * Slices.MICROS);
+      long passed =
+          Math.min(now - slice.linkedAt, Math.abs(newest - slice.number()) * Slices.MICROS);
       Records records = slice.records;
       decodedRoom -= records == null ? 0 : records.heapBytes();
       if (records != null && (decodedRoom < 0 || passed > DECODED_MICROS)) {
