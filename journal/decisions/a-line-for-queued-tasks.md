@@ -5,7 +5,7 @@ That added 880 ns and 2 kB to a task of a long queue, against a target of 100 ns
 A tenth more went to a table of tasks with a past, in which each run made an entry, a weak key and three closures, and removed them again.
 
 **The decision.** Tasks mostly leave in the order in which they came. So the bag now has a line of chunks in front of its tree. Adding is one compare-and-set on a chunk, and removing the first is one on the front.
-A search that has to pass entries moves them to the tree, each once. So a priority queue, or a pool whose other givers have a past, costs what it did, and nothing is quadratic.
+A search that has to pass entries moves them to the tree, each once. So a priority queue, or a pool whose other givers have a past, costs about what it did, and nothing is quadratic.
 The front and the tree change in one step, so an entry is never in both or in neither. A waiting task still takes four bytes, and no lock is taken.
 
 | Option | Why not |
@@ -25,6 +25,10 @@ The front and the tree change in one step, so an entry is never in both or in ne
 | The line, and no entry in the table for a root's run | 506 | 105 |
 | `IdentityTable` keeps 64 entries at hand; an executor's past is stored only if it has changed | 441 to 522 | 105 |
 | A wrapper is known by its class word, with no test for an interface | 476, 477 | 105 |
+| A task that has left no past ends with no look at its frame | 418 to 455, beside 441 to 473 | 105 |
+
+In a priority queue, whose tasks all pass through the line to the tree, a task took 1,560 to 2,038 ns, beside 1,514 to 1,732 before and 392 with no agent. So it may be a tenth slower.
+Leaves of 64 in place of 256 gained nothing there.
 
 **Tests.** `IdentityBagTest` has two givers and two takers with searches in vain, and checks that what has left is not kept alive. `IdentityTableTest` compares the table with a map.
 `HeapIT`'s `longQueue` and `clearedUnseen` are unchanged.

@@ -39,10 +39,26 @@ Nanoseconds an element, on two crowded cores. Each row is one or two JVMs, besid
 **Wrong guesses.** The weak references had a sixth of the samples, but removing them alone gained nothing that one run could show.
 We thought that the woven methods had outgrown the compiler's limits for inlining. With limits three times as high, RxJava took 432 and 458, and Reactor 385 and 439.
 
+## Pipelines that it was not tuned to
+
+A scratch program had a `flatMap` outside actors, one behind `publishOn`, one over sources on two other threads, one whose subscriber sends each element to an actor, and a `zip`.
+**The first version made the one behind `publishOn` slower than before.** Its task writes as its giver, so it had an equal standstill and not the same one. Each write took the slow way, and then held the standstill again.
+
+| ns an element; crowded cores, one to three JVMs each | No agent | Before | First version | Standstills compared by value | And the task takes the object over |
+|---|---|---|---|---|---|
+| Behind `publishOn` | 490 | 959 to 1,340 | 1,617 to 1,639 | 739 to 933 | 750 to 773 |
+| Outside actors | 236 | 512 | 349 | | |
+| Sources on other threads | 2,763 | 3,678 to 4,689 | 4,358 | 2,795, 3,953 | |
+| Each element is sent | 789 | 2,848 to 3,221 | 2,007 | 1,833, 1,977 | |
+| RxJava's `zip` | 74 | 173 | 118 | | |
+
+The first version also cost every other hook a test. `bench/mirror footprint --app accounts` counted 303 instructions and 4 cache lines of it for a message, of 12,000 and 800.
+Now a standstill hides the thread's id from the comparison that each hook makes anyway, so they pay nothing.
+
 ## Tests
 
 `StandstillTest` plays random steps, callbacks, sends and accesses on two threads, with standstills and without, and demands the same doubts and batches.
-It catches all 19 faults that we put in on purpose. At first it missed three: its general run ended a standstill by the very call that one fault removed, and it never kept a frame across an access.
+It catches all 21 faults that we put in on purpose. At first it missed three: its general run ended a standstill by the very call that one fault removed, and it never kept a frame across an access.
 
 Every JVM of the agent's suites runs with `causeline.test.check-standstills`, under which each use of a standstill also looks at the frame, and a hook fails if they differ.
-All classes of 23 releases of the woven libraries passed the JVM's verifier, but for 78 whose dependencies were missing.
+All classes of 24 jars of the woven libraries passed the JVM's verifier, but for 78 whose dependencies were missing.

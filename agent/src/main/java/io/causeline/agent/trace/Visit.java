@@ -34,6 +34,11 @@ public record Visit(
         : new Visit(0, Stamp.NONE, null, latest, null);
   }
 
+  /** Whether this turn has made the latest of these writes, with no record since. */
+  public boolean isBy(long writer, long latest) {
+    return turn == writer && record == latest;
+  }
+
   private boolean includes(Visit other) {
     boolean isOfSame = turn == other.turn && record >= other.record;
     // Lost records all look alike, so then only the date tells.

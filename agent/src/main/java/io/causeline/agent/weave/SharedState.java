@@ -109,25 +109,35 @@ public final class SharedState {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A standstill has one visit.
   private static boolean addsNothing(Standstill writer, Object state) {
     if (writer.visit == null) {
       return true;
     }
     Object note = noteOf(state);
     if (note instanceof Writes writes) {
-      Visit latest = writes.get();
-      return writes.maker == writer.visit || (latest != null && writer.heads(latest));
+      return writer.heads(writes.maker) || writer.heads(writes.get()) || writer.leavesNoVisit();
+    } else if (note == writer) {
+      return true;
+    } else if (!writer.heads(makerIn(note))) {
+      return writer.leavesNoVisit();
     }
-    return note == writer;
+    // A task that writes as its giver takes the object over, so that its next writes are quick.
+    long place = PLACES.of(state);
+    if (place != 0) {
+      Unsafe.getUnsafe().compareAndSetReference(state, place, note, writer);
+    }
+    return true;
   }
 
   @DontInline
   private static void writeInFrame(Object state) {
-    if (!Frames.isThreadIdle()) {
-      write(Frames.current().top(), state);
+    Frame frame = Frames.isThreadIdle() ? null : Frames.current().top();
+    if (frame != null) {
+      write(frame, state);
     }
-    Standstill.begin();
+    if (frame == null || !frame.hasDoubts()) {
+      Standstill.begin();
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // The same list needs no swap.

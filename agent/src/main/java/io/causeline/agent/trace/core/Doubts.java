@@ -50,11 +50,10 @@ public final class Doubts {
     long turn = ownTurn();
     long record = ownRecord();
     boolean addsNothing =
-        !frame.hasRecordedPast()
+        leavesNoVisit(record)
             || (record >= Stamp.NONE
-                && (record == demandAt
-                    || (maker != null && maker.turn() == turn && maker.record() == record)
-                    || (writes != null && writes.turn() == turn && writes.record() == record)));
+                && ((maker != null && maker.isBy(turn, record))
+                    || (writes != null && writes.isBy(turn, record))));
     Visit all = addsNothing ? writes : unknownOf(writes, null);
     for (Visit read = pending; read != null; read = read.next()) {
       all = read.addedTo(all);
@@ -62,11 +61,16 @@ public final class Doubts {
     return addsNothing ? all : own().addedTo(all);
   }
 
+  /** Whether the frame, which has this latest record, has no past or is only asking. */
+  boolean leavesNoVisit(long record) {
+    return !frame.hasRecordedPast() || (record >= Stamp.NONE && record == demandAt);
+  }
+
   /** A write by the frame as it is now. Its past grows only with a record, so one date will do. */
   private Visit own() {
     long turn = ownTurn();
     long record = ownRecord();
-    if (own == null || own.turn() != turn || own.record() != record || record < Stamp.NONE) {
+    if (own == null || !own.isBy(turn, record) || record < Stamp.NONE) {
       boolean isStep = frame.mode == Frame.Mode.ACTOR;
       own =
           new Visit(turn, record, isStep ? frame.traced : null, Node.recorder().unknownNow(), null);

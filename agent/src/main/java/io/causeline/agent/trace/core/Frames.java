@@ -85,6 +85,9 @@ public final class Frames extends PersistenceLane {
   /** False if none of its frames has had {@link Doubts} to settle since its task began. */
   public boolean hasDoubted;
 
+  /** The one that holds, if any. */
+  @Nullable Standstill standstill;
+
   private @Nullable Completion pastless;
   private @Nullable Standstill withoutVisits;
   private int uses;
@@ -116,9 +119,16 @@ public final class Frames extends PersistenceLane {
   /** The thread's stack, without those frames that its lane stands for. */
   @DontInline // One copy of this serves all the hooks that a thread runs after it wakes.
   public static Frames withLane() {
+    long id = Direct.threadId();
+    Frames found = BY_THREAD[placeOf(id)];
+    return found != null && found.idUnlessStill == id ? found : leaveStandstill();
+  }
+
+  @DontInline
+  private static Frames leaveStandstill() {
     Frames own = listed();
     if (own == null) {
-      own = find();
+      return find();
     }
     own.mayChange();
     return own;
@@ -131,6 +141,7 @@ public final class Frames extends PersistenceLane {
     if (held != null) {
       held.heldBy = 0;
       standstill = null;
+      idUnlessStill = threadId;
     }
   }
 
@@ -138,6 +149,7 @@ public final class Frames extends PersistenceLane {
     // Only a stack that is listed is found quickly enough.
     if (listed() == this) {
       now.heldBy = threadId;
+      idUnlessStill = 0;
       standstill = now;
     }
     return now;
@@ -198,6 +210,8 @@ public final class Frames extends PersistenceLane {
       withLane().stopHindering();
     }
     if (listed() != null) {
+      // A stack that is not listed has no standstill.
+      withLane().mayChange();
       BY_THREAD[placeOf(Direct.threadId())] = null;
     }
   }
@@ -360,7 +374,7 @@ public final class Frames extends PersistenceLane {
   /** Ends a pool's task. The next one does not come after it. */
   @ForceInline
   public void startAfresh() {
-    if (isIdle() && pool == null) {
+    if (isIdle()) {
       inTask = false;
       if (oneThread != null) {
         oneThread = null;

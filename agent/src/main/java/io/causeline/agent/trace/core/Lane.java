@@ -75,8 +75,8 @@ public abstract class Lane extends OpenStep {
   /** Lies beside the state, since each hook reads both. */
   final long threadId = Direct.threadId();
 
-  /** The one that holds, if any. Each hook reads this too. */
-  @Nullable Standstill standstill;
+  /** The same, or 0 while a {@link Standstill} holds. So a hook needs no test for one. */
+  long idUnlessStill = threadId;
 
   /** See {@link CallSites#at}. */
   int outerSite;

@@ -76,8 +76,13 @@ public final class Standstill {
   }
 
   /** Whether the latest of these writes is its own. */
-  public boolean heads(Visit writes) {
-    return visit != null && writes.turn() == visit.turn() && writes.record() == visit.record();
+  public boolean heads(@Nullable Visit writes) {
+    return visit != null && writes != null && writes.isBy(visit.turn(), visit.record());
+  }
+
+  /** Whether no write leaves a visit for now, whatever its object. Call it only while this holds. */
+  public boolean leavesNoVisit() {
+    return visit == null || Objects.requireNonNull(doubts()).leavesNoVisit(visit.record());
   }
 
   @DontInline

@@ -63,7 +63,7 @@ public final class Tasks {
 
   @DontInline
   private static void giveOther(Object pool, Object task) {
-    SetUp setUp = setUp(task);
+    SetUp setUp = setUpOther(task);
     if (setUp == null) {
       // Noted too, to tell it from a task that reaches the pool's queue unseen.
       if (TaskOrigins.isApplications(task) && !(task instanceof ScheduledFuture)) {
