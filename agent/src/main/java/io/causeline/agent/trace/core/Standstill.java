@@ -80,7 +80,9 @@ public final class Standstill {
     return visit != null && writes != null && writes.isBy(visit.turn(), visit.record());
   }
 
-  /** Whether no write leaves a visit for now, whatever its object. Call it only while this holds. */
+  /**
+   * Whether no write leaves a visit for now, whatever its object. Call it only while this holds.
+   */
   public boolean leavesNoVisit() {
     return visit == null || Objects.requireNonNull(doubts()).leavesNoVisit(visit.record());
   }
