@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 record MemoryPlan(long heapBytes, long machineBytes) {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryPlan.class);
 
-  private static final long BATCH_LOG_BYTES_MAX = 512 << 20;
+  /** Up to this much, the log's memory is taken even on a machine that is short of it. */
+  private static final long BATCH_LOG_BYTES_ASSURED = 512 << 20;
 
   /** What a monitor holds whatever its load: Raft's buffers, frames in transit, and the rules. */
   private static final long FIXED_HEAP_BYTES = 96 << 20;
@@ -91,9 +92,18 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return Math.min(400 << 20, ofFreeHeap(0.05));
   }
 
-  /** Off the heap. */
+  /**
+   * Off the heap, and taken as it is needed or ahead of a burst. A disk that a burst fills with
+   * writes takes seconds over a read, so checking must find its pieces here. See
+   * journal/decisions/the-burst-and-the-disk.md.
+   */
   long batchLogBytes() {
-    return Math.min(BATCH_LOG_BYTES_MAX, ofHeap(0.125));
+    long room = (spareBytes() - stateBytes()) / 2;
+    return Math.max(leastBatchLogBytes(), Math.min(ofHeap(0.25), leastBatchLogBytes() + room));
+  }
+
+  private long leastBatchLogBytes() {
+    return Math.min(BATCH_LOG_BYTES_ASSURED, ofHeap(0.125));
   }
 
   /**
@@ -136,7 +146,7 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   }
 
   private long spareBytes() {
-    return machineBytes - ofHeap(1 + COLLECTOR_SHARE) - batchLogBytes() - OTHER_NATIVE_BYTES;
+    return machineBytes - ofHeap(1 + COLLECTOR_SHARE) - leastBatchLogBytes() - OTHER_NATIVE_BYTES;
   }
 
   private long ofFreeHeap(double share) {

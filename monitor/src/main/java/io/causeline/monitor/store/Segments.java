@@ -54,8 +54,8 @@ final class Segments {
   /** Pieces that a takeover would replay may take the index to this many times its limit. */
   private static final int REPLAYED_FACTOR = 2;
 
-  /** A written segment leaves memory at this age, since a takeover replays no more. */
-  private static final long IN_MEMORY_MICROS = Timing.PROMISE;
+  /** Memory is added until it holds this much time. A search reaches back to a burst's start. */
+  private static final long IN_MEMORY_MICROS = 3 * Timing.PROMISE;
 
   /**
    * A part of this size is written past the file cache if none of its pieces is likely to be read.
@@ -571,7 +571,7 @@ final class Segments {
       boolean full = (inMemory.size() + 1L) * limits.segmentBytes() > limits.memoryBytes();
       boolean stale =
           oldest.written == oldest.size && newestWatermark - oldest.newestSince > IN_MEMORY_MICROS;
-      if (full || stale) {
+      if (full || (stale && reserved.isEmpty())) {
         inMemory.removeFirst();
         memory = oldest.beingWritten ? null : oldest.memory;
         oldest.memory = null;
@@ -595,7 +595,7 @@ final class Segments {
     for (Stored piece : segment.pieces) {
       if (piece.offset + PREFIX_BYTES + piece.length > segment.written) {
         index.forget(piece.header);
-        overrunUntil = newestWatermark + IN_MEMORY_MICROS;
+        overrunUntil = newestWatermark + Timing.PROMISE;
       }
     }
   }
