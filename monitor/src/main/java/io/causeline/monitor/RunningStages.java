@@ -36,8 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class RunningStages implements AutoCloseable {
   private static final int SEGMENT_BYTES = 8 << 20;
 
-  /** In a burst the heap grows about this many times as much as the log's memory, or the state. */
-  private static final int HEAP_PER_OFF_HEAP = 16;
+  /** In a burst the heap grows about this many times as much as the state. */
+  private static final int HEAP_PER_STATE = 16;
+
+  /** The same for the log's memory. */
+  private static final int HEAP_PER_LOG = 4;
 
   /** A monitor with this much load has no time to take memory ahead of a burst. */
   private static final int BUSY_PERCENT = 60;
@@ -189,8 +192,8 @@ final class RunningStages implements AutoCloseable {
   private void reserveForBursts(Stages running, RealMachine machine) {
     BurstReserve.Memory all =
         (fromHeapBytes, toHeapBytes) -> {
-          running.store.reserve(toHeapBytes / HEAP_PER_OFF_HEAP);
-          machine.reserveState(toHeapBytes / HEAP_PER_OFF_HEAP);
+          running.store.reserve(toHeapBytes / HEAP_PER_LOG);
+          machine.reserveState(toHeapBytes / HEAP_PER_STATE);
           HeapPages heap = HeapPages.ofThisProcess();
           if (heap != null) {
             heap.touch(fromHeapBytes, toHeapBytes);
