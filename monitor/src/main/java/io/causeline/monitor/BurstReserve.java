@@ -11,9 +11,10 @@ import java.util.function.LongSupplier;
 final class BurstReserve {
   /**
    * For each message a second. A tenfold burst of 30 s has 300, and each leaves about 100 bytes.
-   * The rest is for the young generation, and for garbage that waits to be collected.
+   * The rest is for the young generation, for garbage that waits to be collected, and for the
+   * shares of two monitors that die in it.
    */
-  private static final long HEAP_BYTES_PER_RATE = 45_000;
+  private static final long HEAP_BYTES_PER_RATE = 75_000;
 
   /** Under this rate even a burst finds its memory in time. */
   private static final long RATE_MIN = 20_000;

@@ -25,8 +25,8 @@ class BurstReserveTest {
   @Test
   void whatIsTakenGoesByTheHighestRateUpToTheLimit() {
     assertThat(takenAfter(19_000)).isZero();
-    assertThat(takenAfter(100_000)).isEqualTo(4_500_000_000L);
-    assertThat(takenAfter(50_000)).isEqualTo(4_500_000_000L);
+    assertThat(takenAfter(60_000)).isEqualTo(4_500_000_000L);
+    assertThat(takenAfter(30_000)).isEqualTo(4_500_000_000L);
     assertThat(takenAfter(300_000)).isEqualTo(MOST);
   }
 

@@ -26,6 +26,13 @@ class MemoryPlanTest {
     assertThat(new MemoryPlan(5 * GB, 8 * GB).stateBytes()).isEqualTo(5 * GB / 4);
   }
 
+  /** A monitor of five gets 90 MB a second in the reference load's burst. */
+  @Test
+  void theLogsMemoryHoldsABurstAsFarAsTheMachineHasRoom() {
+    assertThat(new MemoryPlan(12 * GB, 30 * GB).batchLogBytes()).isGreaterThan(30 * 90_000_000L);
+    assertThat(new MemoryPlan(12 * GB, 16 * GB).batchLogBytes()).isEqualTo(GB / 2);
+  }
+
   @Test
   void theSmallestHeapKeepsRoomForWhatOverloadAdds() {
     MemoryPlan least = new MemoryPlan(GB / 4, 8 * GB);

@@ -121,6 +121,21 @@ final class PostingPages {
     return after;
   }
 
+  /** Looks a posting up in whole pages that are in memory. */
+  static boolean contains(byte[] pages, long posting) {
+    int size = ChecksummedPages.CONTENT_BYTES;
+    int low = 0;
+    for (int high = pages.length / size; high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      boolean isBefore = posting < (long) WORDS.get(pages, middle * size);
+      low = isBefore ? low : middle;
+      high = isBefore ? middle : high;
+    }
+    long[] postings = new long[POSTINGS_MAX];
+    int count = read(Arrays.copyOfRange(pages, low * size, (low + 1) * size + SLACK), 0, postings, 0);
+    return Arrays.binarySearch(postings, 0, count, posting) >= 0;
+  }
+
   private static int widthOf(long number) {
     return Long.SIZE - Long.numberOfLeadingZeros(number);
   }

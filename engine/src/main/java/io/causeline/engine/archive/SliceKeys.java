@@ -25,6 +25,11 @@ public record SliceKeys(int count, byte[] pages) {
     return new SliceKeys(distinct, packed.take());
   }
 
+  /** Like an archive's catalog, it now and then says so of a key that the slice does not have. */
+  public boolean mayHave(long key) {
+    return PostingPages.contains(pages, Postings.of(key));
+  }
+
   public void write(ByteWriter out) {
     out.varint(count).blob(pages);
   }

@@ -359,6 +359,22 @@ class PieceStoreTest {
     assertThat(Files.readAllBytes(folder.resolve("1.batches"))).isEqualTo(content);
   }
 
+  @ParameterizedTest(name = "memory was taken ahead: {0}")
+  @ValueSource(booleans = {false, true})
+  void recentPiecesAreReadWithNoDisk(boolean reserves) throws IOException {
+    var limits = new PieceStore.Limits(256, 1 << 20, 1 << 20, 10_000, NOW);
+    PieceStore store = open(new DiskSegments(folder), limits);
+    store.reserve(reserves ? 1 << 20 : 0);
+    fill(store, 400, 0);
+    for (long segment : new DiskSegments(folder).list()) {
+      Files.delete(folder.resolve(segment + ".batches"));
+    }
+
+    // The last 30 s are there in any case, and the rest only costs memory that was taken anyway.
+    assertThat(IntStream.range(100, 400).filter(at -> read(store, at) == null)).isEmpty();
+    assertThat(read(store, 0) != null).isEqualTo(reserves);
+  }
+
   @Test
   void onlyLongRunsOfSpareCopiesGoPastTheFileCache() throws IOException {
     var disk = new DiskSegments(folder);

@@ -111,55 +111,16 @@ final class ArchiveAnswerer {
   static Map<Stored, LongArrayList> concerned(
       Archive archive, Question question, long first, long last) throws IOException {
     Map<Stored, LongArrayList> concerned = new LinkedHashMap<>();
-    long[] subjects = question.subjects();
-    for (int at = 0; at < subjects.length; at++) {
-      long subject = subjects[at];
-      switch (question.kind()) {
-        case PAST ->
-            note(
-                archive,
-                concerned,
-                first,
-                last,
-                new long[] {subject},
-                Unstored.keyOfHolder(subject));
-        case INCARNATIONS -> note(archive, concerned, first, last, new long[] {subject}, subject);
-        case FUTURE -> {
-          long askedThrough = subjects[++at];
-          note(
-              archive,
-              concerned,
-              Math.max(first, askedThrough + 1),
-              last,
-              new long[] {subject, askedThrough},
-              subject,
-              Unstored.keyOfHolder(subject),
-              Unstored.keyOfFollowers(subject));
-        }
-        default -> throw new WireException("an archive cannot answer " + question.kind());
+    for (SubjectKeys each : SubjectKeys.of(question)) {
+      Set<Stored> slices = new LinkedHashSet<>();
+      for (long key : each.keys()) {
+        archive.find(key, Math.max(first, each.firstSlice()), last, slices);
+      }
+      for (Stored slice : slices) {
+        concerned.computeIfAbsent(slice, unused -> new LongArrayList()).addAll(each.subject());
       }
     }
     return concerned;
-  }
-
-  /** Notes a subject for each slice in {@code first..last} that has one of its keys. */
-  private static void note(
-      Archive archive,
-      Map<Stored, LongArrayList> concerned,
-      long first,
-      long last,
-      long[] subject,
-      long... keys)
-      throws IOException {
-    Set<Stored> slices = new LinkedHashSet<>();
-    for (long key : keys) {
-      archive.find(key, first, last, slices);
-    }
-    for (Stored slice : slices) {
-      concerned
-          .computeIfAbsent(slice, unused -> new LongArrayList())
-          .addAll(LongArrayList.wrap(subject));
-    }
   }
 
   /** It leaves the piece's records for the answer, which then need not decode them again. */

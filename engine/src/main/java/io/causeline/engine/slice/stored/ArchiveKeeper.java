@@ -77,6 +77,9 @@ public final class ArchiveKeeper {
   /** Each is given the archive, or null if that cannot be opened. */
   private final Queue<Consumer<@Nullable Archive>> tasks = new ConcurrentLinkedQueue<>();
 
+  /** The same, for tasks that checking of the present waits for. */
+  private final Queue<Consumer<@Nullable Archive>> urgentTasks = new ConcurrentLinkedQueue<>();
+
   private final SliceQueue unsent;
   private final HeapPool.Share index;
   private final Departures departures = new Departures();
@@ -188,10 +191,24 @@ public final class ArchiveKeeper {
     wake.run();
   }
 
-  /** Runs an task in a turn that has no question to answer. It gives null if the disk fails. */
+  /** Runs a task in a turn that has no question to answer. It gives null if the disk fails. */
   <T> CompletableFuture<@Nullable T> whenIdle(Task<T> task) {
+    return post(task, tasks);
+  }
+
+  /** Runs it before the next slice is written, so it must also look at the waiting ones. */
+  <T> CompletableFuture<@Nullable T> beforeWriting(Task<T> task) {
+    return post(task, urgentTasks);
+  }
+
+  List<Unstored> waitingSlices() {
+    return unstored.all();
+  }
+
+  private <T> CompletableFuture<@Nullable T> post(
+      Task<T> task, Queue<Consumer<@Nullable Archive>> queue) {
     CompletableFuture<@Nullable T> result = new CompletableFuture<>();
-    tasks.add(
+    queue.add(
         archive -> {
           try {
             result.complete(archive == null ? null : task.run(archive));
@@ -242,8 +259,11 @@ public final class ArchiveKeeper {
       return false;
     }
     sendToBackups();
-    if (sparesMayWait() && !unstored.bringOwnForward()) {
-      return false;
+    if (opened != null) {
+      runUrgentTasks(opened);
+      if (sparesMayWait() && !unstored.bringOwnForward()) {
+        return false;
+      }
     }
     Map.Entry<Ticket, Asked> question;
     int slices;
@@ -261,6 +281,7 @@ public final class ArchiveKeeper {
       // Slices that find no room wait for it, as far as the queue holds them.
       for (boolean writes = true; open.room.make(now) && writes && slices > 0; slices--) {
         sendToBackups();
+        runUrgentTasks(open);
         if (question == null && sparesMayWait() && !unstored.bringOwnForward()) {
           opened = open;
           return false;
@@ -285,6 +306,7 @@ public final class ArchiveKeeper {
       isStopped = true;
       noteFailure(open, failure);
     }
+    runUrgentTasks(open);
     if (question != null) {
       answer(open, question.getKey(), question.getValue());
     } else if (!tasks.isEmpty()) {
@@ -292,6 +314,12 @@ public final class ArchiveKeeper {
     }
     opened = open;
     return question != null || !tasks.isEmpty();
+  }
+
+  private void runUrgentTasks(@Nullable Opened open) {
+    for (int left = urgentTasks.size(); left > 0; left--) {
+      urgentTasks.remove().accept(open == null ? null : open.archive);
+    }
   }
 
   /**

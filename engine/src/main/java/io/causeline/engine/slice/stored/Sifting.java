@@ -1,5 +1,8 @@
 package io.causeline.engine.slice.stored;
 
+import io.causeline.engine.slice.link.Unstored;
+import io.causeline.engine.archive.Stored;
+import java.util.List;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Holdings;
@@ -32,7 +35,7 @@ public final class Sifting {
   /** {@code whenDone} is run on any thread. */
   public Sifting(ArchiveKeeper old, Question question, long now, Runnable whenDone) {
     begunAt = now;
-    result = old.whenIdle(archive -> sift(archive, question));
+    result = old.beforeWriting(archive -> sift(archive, old.waitingSlices(), question));
     var unused = result.thenRun(whenDone);
   }
 
@@ -42,13 +45,26 @@ public final class Sifting {
         && question.subjects().length <= SUBJECTS_MAX;
   }
 
-  private static Result sift(Archive archive, Question question) throws IOException {
+  private static Result sift(Archive archive, List<Unstored> waiting, Question question) throws IOException {
     var slices = LongStream.of(question.slices()).summaryStatistics();
     LongSet concerned = new LongOpenHashSet();
     ArchiveAnswerer.concerned(archive, question, slices.getMin(), slices.getMax())
         .keySet()
         .forEach(stored -> concerned.add(stored.head().slice()));
-    return new Result(archive.soundHoldings(slices.getMin(), slices.getMax()), concerned);
+    Holdings searched = archive.soundHoldings(slices.getMin(), slices.getMax());
+    // In a burst the spare copies wait for the disk, with their keys on the heap.
+    LongSet asked = new LongOpenHashSet(question.slices());
+    List<SubjectKeys> subjects = SubjectKeys.of(question);
+    for (Unstored slice : waiting) {
+      Stored.Head head = slice.head();
+      if (asked.contains(head.slice())) {
+        searched.add(head.lacking(), head.slice(), head.lastSlice());
+        if (subjects.stream().anyMatch(subject -> subject.mayConcern(slice))) {
+          concerned.add(head.slice());
+        }
+      }
+    }
+    return new Result(searched, concerned);
   }
 
   public boolean isAwaited(long now) {
