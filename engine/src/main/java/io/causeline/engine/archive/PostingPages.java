@@ -132,7 +132,8 @@ final class PostingPages {
       high = isBefore ? middle : high;
     }
     long[] postings = new long[POSTINGS_MAX];
-    int count = read(Arrays.copyOfRange(pages, low * size, (low + 1) * size + SLACK), 0, postings, 0);
+    int count =
+        read(Arrays.copyOfRange(pages, low * size, (low + 1) * size + SLACK), 0, postings, 0);
     return Arrays.binarySearch(postings, 0, count, posting) >= 0;
   }
 

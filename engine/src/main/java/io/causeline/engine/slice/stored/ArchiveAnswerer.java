@@ -14,8 +14,6 @@ import io.causeline.engine.slice.link.Linker;
 import io.causeline.engine.slice.link.PieceTable;
 import io.causeline.engine.slice.link.RecordIndex;
 import io.causeline.engine.slice.link.Records;
-import io.causeline.engine.slice.link.Unstored;
-import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,16 +1,16 @@
 package io.causeline.engine.slice.stored;
 
-import io.causeline.engine.slice.link.Unstored;
-import io.causeline.engine.archive.Stored;
-import java.util.List;
 import io.causeline.engine.archive.Archive;
+import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.slice.answer.KeptSlice;
+import io.causeline.engine.slice.link.Unstored;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,8 @@ public final class Sifting {
         && question.subjects().length <= SUBJECTS_MAX;
   }
 
-  private static Result sift(Archive archive, List<Unstored> waiting, Question question) throws IOException {
+  private static Result sift(Archive archive, List<Unstored> waiting, Question question)
+      throws IOException {
     var slices = LongStream.of(question.slices()).summaryStatistics();
     LongSet concerned = new LongOpenHashSet();
     ArchiveAnswerer.concerned(archive, question, slices.getMin(), slices.getMax())
