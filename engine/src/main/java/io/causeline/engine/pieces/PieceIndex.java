@@ -76,13 +76,10 @@ public final class PieceIndex {
     return Objects.requireNonNullElse(bySlice.floorKey(slice), 0L);
   }
 
-  /** The largest error of a clock that the slice's pieces state, up to a limit. */
-  public synchronized int clockError(long slice, long limit) {
-    return of(slice).stream()
-        .mapToInt(piece -> piece.header().clockErrorMicros())
-        .filter(error -> error <= limit)
-        .max()
-        .orElse(0);
+  /** The largest error of a clock that the slice's pieces have stated, of those that count. */
+  public synchronized int clockError(long slice) {
+    SlicePieces pieces = bySlice.get(slice);
+    return pieces == null ? 0 : pieces.clockError;
   }
 
   /** A number that changes whenever more may be known of a slice. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.pieces;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
@@ -11,11 +12,16 @@ final class SlicePieces {
   private final List<Piece> pieces = new ArrayList<>();
   private long[] keys = new long[4];
 
+  /** A piece that states more than {@link Timing#CLOCK_ERROR_MAX} is lost, and does not count. */
+  int clockError;
+
   boolean has(BatchHeader header) {
     return find(header) >= 0;
   }
 
   void put(Piece piece) {
+    int error = piece.header().clockErrorMicros();
+    clockError = error <= Timing.CLOCK_ERROR_MAX ? Math.max(clockError, error) : clockError;
     int found = find(piece.header());
     if (found >= 0) {
       pieces.set(found, piece);

@@ -29,6 +29,8 @@ final class BatchLegend {
   /** What a form takes in the arrays below. */
   private static final int FORM_BYTES = 4 * Long.BYTES + Integer.BYTES + 1;
 
+  private static final int WORDS_OF_LINE = 8;
+
   private final byte[] bytes;
   private final Base base;
 
@@ -103,6 +105,18 @@ final class BatchLegend {
 
   boolean isAt(byte[] batch, int from, int to) {
     return Arrays.equals(bytes, 0, bytes.length, batch, from, to);
+  }
+
+  /** Reads each line of its arrays. A batch would otherwise wait for them one after the other. */
+  long warm() {
+    long sum = 0;
+    for (int at = 0; at < forms.length; at += WORDS_OF_LINE) {
+      sum += forms[at] + valueCounts[at] + actorValueCounts[at];
+    }
+    for (int at = 0; at < notes.length; at += WORDS_OF_LINE) {
+      sum += notes[at];
+    }
+    return sum;
   }
 
   int heapBytes() {

@@ -44,6 +44,9 @@ public final class BatchReader {
   private int actorCount;
   private boolean hasNews;
 
+  /** It keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
   // By record.
   private long[] forms = new long[0];
   private long[] clocks = new long[0];
@@ -141,6 +144,7 @@ public final class BatchReader {
     in.skip(length);
     BatchLegend old = legends[node % LEGENDS];
     if (old != null && old.isAt(in.bytes(), from, from + length)) {
+      warmth += old.warm();
       return old;
     }
     var legend =

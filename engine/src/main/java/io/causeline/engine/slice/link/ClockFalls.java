@@ -15,8 +15,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,16 +73,8 @@ public final class ClockFalls {
     extent = sealed.extent();
     this.lacking = lacking;
     this.errorByNode = errorByNode;
-    LongArrayList all =
-        new LongArrayList(marks.size() + Stream.of(byPartition).mapToInt(own -> own.length).sum());
-    all.addAll(marks);
-    Stream.of(byPartition).forEach(own -> all.addElements(all.size(), own));
-    edges = all.elements();
-    long[] actors = new long[edges.length / Edges.WORDS];
-    Arrays.setAll(actors, at -> edges[at * Edges.WORDS]);
-    byActor =
-        new RecordIndex(
-            actors, IntStream.range(0, actors.length).toArray(), actors.length, actors.length);
+    edges = joined(marks, byPartition);
+    byActor = indexOf(edges);
 
     showsAllStops = sealed.pieces().stream().noneMatch(piece -> piece.header().abandonsEntities());
     // The slices' own errors vary, so the search allows for half as much again.
@@ -105,11 +95,32 @@ public final class ClockFalls {
     }
   }
 
+  private static long[] joined(LongArrayList marks, long[][] byPartition) {
+    int end = marks.size();
+    long[] all = new long[end + Stream.of(byPartition).mapToInt(own -> own.length).sum()];
+    marks.getElements(0, all, 0, end);
+    for (long[] own : byPartition) {
+      System.arraycopy(own, 0, all, end, own.length);
+      end += own.length;
+    }
+    return all;
+  }
+
+  private static RecordIndex indexOf(long[] edges) {
+    long[] actors = new long[edges.length / Edges.WORDS];
+    int[] numbers = new int[actors.length];
+    for (int at = 0; at < actors.length; at++) {
+      actors[at] = edges[at * Edges.WORDS];
+      numbers[at] = at;
+    }
+    return new RecordIndex(actors, numbers, actors.length, actors.length);
+  }
+
   /** An error that has just shrunk still counts against the slices that it reaches. */
   private static int errorBefore(Sealed sealed, PieceIndex index) {
     int worst = 0;
     for (int back = 1; back <= SLICES_WITH_ERRORS; back++) {
-      int error = index.clockError(sealed.extent().slice() - back, Timing.CLOCK_ERROR_MAX);
+      int error = index.clockError(sealed.extent().slice() - back);
       // This monitor lacks some slices, whose errors may have been as large as those before them.
       boolean reaches = 2L * error >= (back - SLICES_WITH_ERRORS / 2) * Slices.MICROS;
       worst = reaches ? Math.max(worst, error) : worst;

@@ -33,9 +33,9 @@ final class Handlings {
     seen.clear();
   }
 
-  /** 0 until the slice at hand has {@linkplain #meet met} the type. */
-  long traits(int type) {
-    return type < traits.length ? traits[type] : 0;
+  /** By type: 0, or beyond the end, until the slice at hand has {@linkplain #meet met} it. */
+  long[] traits() {
+    return traits;
   }
 
   /** For a type that has been met. */

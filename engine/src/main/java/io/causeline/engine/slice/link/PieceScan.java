@@ -1,5 +1,6 @@
 package io.causeline.engine.slice.link;
 
+import io.causeline.engine.protocol.Cell;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -43,13 +44,16 @@ final class PieceScan {
   /** By the record's place in the piece. */
   private byte[] flags = new byte[0];
 
+  private int[] causesAt = new int[0];
+  private int[] orders = new int[0];
+
   /** By the actor's number in the piece: a position, or -1. */
   private int[] lastStepOf = new int[0];
 
   /** By the same number: how many of its steps a window may count. */
   private int[] stepsOf = new int[0];
 
-  /** A position or -1, by {@link Records#order}. */
+  /** A position or -1, by {@link Records#orderOf}. */
   private int[] lastRecordOf = new int[0];
 
   /** The last one that this slice has read. */
@@ -74,10 +78,10 @@ final class PieceScan {
     int end = records.table.starts[piece + 1];
     int actors = records.actorCount() - firstActor;
     clear(end - start, actors);
-    for (int next = start; (next = link(records, next, start, end, firstActor)) < end; ) {
-      handlings.meet(records.typeNumber(next));
+    findCauses(records, start, end - start);
+    for (int next = 0; (next = link(records, next, start, end - start, firstActor)) < end - start; ) {
+      handlings.meet(records.typeNumber(start + next));
     }
-    flagLinks(records, start, end);
     messages += Positions.count(flags, Handling.STEP, end - start);
     events.select(flags, Handling.EVENT, start, end - start);
     special.select(flags, Handling.SPECIAL, start, end - start);
@@ -92,6 +96,8 @@ final class PieceScan {
   private void clear(int records, int actors) {
     if (flags.length < records + Positions.BLOCK) {
       flags = new byte[2 * records + Positions.BLOCK];
+      causesAt = new int[2 * records];
+      orders = new int[2 * records];
     }
     Arrays.fill(flags, records, records + Positions.BLOCK, (byte) 0);
     lastSteps.clear(records);
@@ -106,42 +112,51 @@ final class PieceScan {
     Arrays.fill(lastRecordOf, 0, 2 * actors, -1);
   }
 
-  /** Stops at a type that is new to the slice. With no call, it keeps its arrays in registers. */
-  private int link(Records records, int from, int start, int end, int firstActor) {
-    for (int position = from; position < end; position++) {
-      long ofType = handlings.traits(records.typeNumber(position));
-      if (ofType == 0) {
-        return position;
-      }
-      long added = ADDED[records.links(position)];
-      int order = records.order(position);
-      long actor = records.actor(position);
-      int causeAt = runs.position(records.cause(position));
-      int outside = (causeAt - start | end - 1 - causeAt) >> 31;
-      int differs = records.order(causeAt & ~outside) ^ order;
-      long isOwn = (differs - 1 >> 31 & ~outside) & Hops.CAUSE_IS_OWN;
-      records.hops.put(position, (ofType | added) & Handling.HOP_FLAGS | isOwn, causeAt, actor);
-      // A record is a receive only if both its type and its links allow it.
-      flags[position - start] =
-          (byte) ((ofType | added) ^ (ofType ^ added) & 1 << Handling.RECEIVE);
-      lastRecordOf[order - 2 * firstActor] = position;
-    }
-    return end;
-  }
-
-  private void flagLinks(Records records, int start, int end) {
+  /** Finds each cause's position, and begins the flags with those of the links. */
+  private void findCauses(Records records, int start, int count) {
     long firstId = records.id(start);
-    for (int position = start; position < end; position++) {
-      long cause = records.cause(position);
-      long previous = records.previous(position);
+    int[] found = causesAt;
+    byte[] allFlags = flags;
+    for (int place = 0; place < count; place++) {
+      long cause = records.cause(start + place);
+      long previous = records.previous(start + place);
+      int causeAt = runs.position(cause);
+      found[place] = causeAt;
       long differs = cause ^ previous;
       // Only the signs count. A record's id is positive.
       int indexed = (int) ((-cause & (differs | -differs)) >>> 63);
-      int isFar = indexed & Hops.causeAt(records.hops.hop(position)) >>> 31;
+      int isFar = indexed & causeAt >>> 31;
       int followsFar = (int) ((-previous & previous - firstId) >>> 63);
-      flags[position - start] |=
+      allFlags[place] =
           (byte) (indexed << INDEXED_CAUSE | isFar << FAR_CAUSE | followsFar << FAR_PREVIOUS);
     }
+  }
+
+  /** Stops at a type that is new to the slice. With no call, it keeps its arrays in registers. */
+  private int link(Records records, int from, int start, int count, int firstActor) {
+    long[] traits = handlings.traits();
+    int[] allOrders = orders;
+    for (int place = from; place < count; place++) {
+      long form = records.form(start + place);
+      long ofType = Cell.type(form) < traits.length ? traits[Cell.type(form)] : 0;
+      if (ofType == 0) {
+        return place;
+      }
+      long added = ADDED[Records.linksOf(form)];
+      int order = Records.orderOf(form);
+      allOrders[place] = order;
+      lastRecordOf[order - 2 * firstActor] = start + place;
+      // A record is a receive only if both its type and its links allow it.
+      flags[place] |= (byte) ((ofType | added) ^ (ofType ^ added) & 1 << Handling.RECEIVE);
+      int causeAt = causesAt[place];
+      // A cause in the same piece is an earlier record.
+      int outside = (causeAt - start | start + place - causeAt) >> 31;
+      int differs = allOrders[causeAt - start & ~outside] ^ order;
+      long isOwn = (differs - 1 >> 31 & ~outside) & Hops.CAUSE_IS_OWN;
+      long hopFlags = (ofType | added) & Handling.HOP_FLAGS | isOwn;
+      records.hops.put(start + place, hopFlags, causeAt, records.actorOf(form));
+    }
+    return count;
   }
 
   private static long addedBy(int links) {
@@ -227,6 +242,6 @@ final class PieceScan {
   }
 
   private int has(Records records, int position, int trait) {
-    return (int) handlings.traits(records.typeNumber(position)) >>> trait & 1;
+    return (int) handlings.traits()[records.typeNumber(position)] >>> trait & 1;
   }
 }

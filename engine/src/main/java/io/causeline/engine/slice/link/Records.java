@@ -213,21 +213,38 @@ public final class Records {
   }
 
   int links(int position) {
-    return (int) (word(position, 3) >>> LINKS_SHIFT) & LINKS - 1;
+    return linksOf(form(position));
+  }
+
+  /** Its last word, for loops that need several parts of it. */
+  long form(int position) {
+    return word(position, 3);
+  }
+
+  static int linksOf(long form) {
+    return (int) (form >>> LINKS_SHIFT) & LINKS - 1;
   }
 
   /** Its actor's number, above a bit that is set if it is on a strand. */
-  int order(int position) {
-    return actorNumber(position) << 1 | links(position) & ON_STRAND;
+  static int orderOf(long form) {
+    return actorNumberOf(form) << 1 | linksOf(form) & ON_STRAND;
   }
 
   /** An actor has a number in each piece that it has records in. */
   public int actorNumber(int position) {
-    return (int) (word(position, 3) >>> ACTOR_SHIFT) & ACTOR_MASK;
+    return actorNumberOf(form(position));
+  }
+
+  private static int actorNumberOf(long form) {
+    return (int) (form >>> ACTOR_SHIFT) & ACTOR_MASK;
   }
 
   long actor(int position) {
-    return actors[2 * actorNumber(position)];
+    return actorOf(form(position));
+  }
+
+  long actorOf(long form) {
+    return actors[2 * actorNumberOf(form)];
   }
 
   long step(int position) {
