@@ -116,6 +116,11 @@ public record View(
 
   /** The node with this id, if it is in the roster. Ids rise, but may skip numbers. */
   public @Nullable NodeState node(int id) {
+    // Nearly always the ids have no hole after this one, and each batch asks.
+    int guess = roster.isEmpty() ? -1 : roster.size() - 1 - roster.get(roster.size() - 1).id() + id;
+    if (guess >= 0 && guess < roster.size() && roster.get(guess).id() == id) {
+      return roster.get(guess);
+    }
     int at =
         Collections.binarySearch(
             roster,

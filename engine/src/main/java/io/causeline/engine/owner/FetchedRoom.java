@@ -34,13 +34,15 @@ final class FetchedRoom {
   long bound() {
     List<Graph> graphs = new ArrayList<>();
     bytes = 0;
+    long keptBytes = 0;
     for (Waiting key : waiting()) {
+      keptBytes += key.graph.keptBytes();
       graphs.add(key.graph);
       bytes += key.graph.heapBytes();
     }
     // Chains take about as much again as the records that they are made from.
     bytesMax = share.roomWith(bytes + Math.min(bytes, bytesMax)) / 3;
-    if (bytes + graphs.stream().mapToLong(Graph::keptBytes).sum() > bytesMax) {
+    if (bytes + keptBytes > bytesMax) {
       graphs.forEach(Graph::dropKept);
     }
     if (bytes <= bytesMax) {

@@ -17,6 +17,7 @@ final class RoundTrips {
 
   private Map<String, Long> earlier = Map.of();
   private long periodEnd;
+  private long median;
 
   void note(String monitor, long micros, long now) {
     if (now >= periodEnd) {
@@ -24,13 +25,16 @@ final class RoundTrips {
       latest = new HashMap<>();
       periodEnd = now + PERIOD_MICROS;
     }
-    latest.merge(monitor, micros, Math::min);
+    if (micros < latest.getOrDefault(monitor, Long.MAX_VALUE)) {
+      latest.put(monitor, micros);
+      Map<String, Long> all = new HashMap<>(earlier);
+      latest.forEach((each, least) -> all.merge(each, least, Math::min));
+      median = all.values().stream().sorted().toList().get(all.size() / 2);
+    }
   }
 
   /** The median of the monitors', or 0. */
   long leastMicros() {
-    Map<String, Long> all = new HashMap<>(earlier);
-    latest.forEach((monitor, micros) -> all.merge(monitor, micros, Math::min));
-    return all.values().stream().sorted().skip(all.size() / 2).findFirst().orElse(0L);
+    return median;
   }
 }

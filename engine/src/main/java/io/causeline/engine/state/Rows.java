@@ -137,8 +137,12 @@ public final class Rows {
     }
     long[] keys = keys();
     long[] lengths = blocks.values();
-    Arrays.setAll(lengths, at -> lengths[at] >>> Integer.SIZE);
-    long stride = keys.length <= count ? 1 : Arrays.stream(lengths).sum() / count;
+    long total = 0;
+    for (int at = 0; at < lengths.length; at++) {
+      lengths[at] >>>= Integer.SIZE;
+      total += lengths[at];
+    }
+    long stride = keys.length <= count ? 1 : total / count;
     Row row = new Row();
     long words = stride / 2;
     for (int at = 0; at < keys.length; at++) {
