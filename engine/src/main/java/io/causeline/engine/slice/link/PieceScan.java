@@ -79,7 +79,8 @@ final class PieceScan {
     int actors = records.actorCount() - firstActor;
     clear(end - start, actors);
     findCauses(records, start, end - start);
-    for (int next = 0; (next = link(records, next, start, end - start, firstActor)) < end - start; ) {
+    for (int next = 0;
+        (next = link(records, next, start, end - start, firstActor)) < end - start; ) {
       handlings.meet(records.typeNumber(start + next));
     }
     messages += Positions.count(flags, Handling.STEP, end - start);
