@@ -8,9 +8,12 @@ A tenth more went to a table of tasks with a past, in which each run made an ent
 A search that has to pass entries moves them to the tree, each once. So a priority queue, or a pool whose other givers have a past, costs about what it did, and nothing is quadratic.
 The front and the tree change in one step, so an entry is never in both or in neither. A waiting task still takes four bytes, and no lock is taken.
 
+A `FutureTask` needs neither: it holds the pool until it leaves the queue. If an application's own queue drops it unseen, and the application keeps it, it keeps that pool alive.
+`QUEUED_TASK` times futures, and `QUEUED_RUNNABLE` the line.
+
 | Option | Why not |
 |---|---|
-| A mark in the task | Only futures have room. `execute` with a lambda would stay as slow |
+| Only a mark in the task | Only futures have room. `execute` with a lambda would stay as slow |
 | A mark in the queue's node | Only one of the six queues has such nodes, and all its users would pay |
 | A line whose entries are taken out by a compare-and-set each | While one moves to the tree it is in both, so two runs could take it, and one pass for a root's |
 
@@ -26,9 +29,10 @@ The front and the tree change in one step, so an entry is never in both or in ne
 | `IdentityTable` keeps 64 entries at hand; an executor's past is stored only if it has changed | 441 to 522 | 105 |
 | A wrapper is known by its class word, with no test for an interface | 476, 477 | 105 |
 | A task that has left no past ends with no look at its frame | 418 to 455, beside 441 to 473 | 105 |
+| A future holds its first pool itself, in four bytes that were padding | 371 to 414, beside 425 to 440 | 76 |
 
 In a priority queue, whose tasks all pass through the line to the tree, a task took 1,560 to 2,038 ns, beside 1,514 to 1,732 before and 392 with no agent. So it may be a tenth slower.
 Leaves of 64 in place of 256 gained nothing there.
 
-**Tests.** `IdentityBagTest` has two givers and two takers with searches in vain, and checks that what has left is not kept alive. `IdentityTableTest` compares the table with a map.
+**Tests.** `IdentityBagTest` has two givers and two takers with searches in vain, and checks that what has left is not kept alive. `IdentityTableTest` compares the table with a map, and `RootTasksTest` futures and other tasks in two pools with a count.
 `HeapIT`'s `longQueue` and `clearedUnseen` are unchanged.

@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Queued;
 import io.causeline.agent.trace.Quiet;
 import io.causeline.agent.trace.SeldomCarrier;
 import io.causeline.agent.trace.Stashed;
@@ -196,6 +197,7 @@ enum Graft {
       "reactor.core.publisher.MonoWhen$WhenCoordinator",
       "reactor.core.publisher.MonoZip$ZipCoordinator",
       "java.util.concurrent.CompletableFuture"),
+  QUEUED(Queued.class, "java.util.concurrent.FutureTask"),
   STAMPED_DEQUE(
       null,
       "stream.impl.io.InputStreamSinkStage",
@@ -241,6 +243,7 @@ enum Graft {
         QUIET.addTo(type);
       }
       case QUIET -> type.variable("causelineQuiet", boolean.class);
+      case QUEUED -> type.variable("causelineRootsPool", Object.class);
       case SITED -> type.variable("causelineSite", int.class);
       case CALLBACK -> {
         type.variable("causelineSetUp", SetUp.class);

@@ -19,6 +19,7 @@ enum CostCase {
   TASK(0),
   TASK_AFTER_SEND(0),
   QUEUED_TASK(0),
+  QUEUED_RUNNABLE(0),
   READ(0),
   REACTOR_MAP(0),
   REACTOR_FLAT_MAP(0),
@@ -41,7 +42,7 @@ enum CostCase {
       case STAGE -> new Continuations().stages();
       case ASK -> new Continuations().asks();
       case ELEMENT -> new Continuations().elements();
-      case TASK, TASK_AFTER_SEND, QUEUED_TASK, READ -> new Outside(Outside.Unit.valueOf(name()));
+      case TASK, TASK_AFTER_SEND, QUEUED_TASK, QUEUED_RUNNABLE, READ -> new Outside(Outside.Unit.valueOf(name()));
       case REACTOR_MAP, REACTOR_FLAT_MAP, RX_FLAT_MAP, RX_ZIP ->
           new Pipelines(Pipelines.Shape.valueOf(name()));
     };

@@ -22,6 +22,8 @@ public final class Outside implements Workload {
     TASK_AFTER_SEND,
     /** As {@link #TASK}, but all are queued, then all run, then all are read. No thread waits. */
     QUEUED_TASK,
+    /** The same for a lambda that is executed, and has no future. */
+    QUEUED_RUNNABLE,
     /** The read of a future that another thread has completed. */
     READ
   }
@@ -54,6 +56,7 @@ public final class Outside implements Workload {
     switch (unit) {
       case TASK, TASK_AFTER_SEND -> runOneByOne();
       case QUEUED_TASK -> runQueued();
+      case QUEUED_RUNNABLE -> executeQueued();
       case READ -> complete.forEach(future -> sum += future.join());
     }
     ended.run();
@@ -66,6 +69,17 @@ public final class Outside implements Workload {
     for (int i = 0; i < ROUND_TRIPS; i++) {
       sum += pool.submit(() -> 1).get();
     }
+  }
+
+  private void executeQueued() throws Exception {
+    Semaphore queued = new Semaphore(0);
+    pool.execute(queued::acquireUninterruptibly);
+    for (int i = 0; i < UNITS; i++) {
+      int number = i;
+      pool.execute(() -> sum += number);
+    }
+    queued.release();
+    pool.submit(() -> 1).get();
   }
 
   private void runQueued() throws Exception {
