@@ -42,7 +42,8 @@ enum CostCase {
       case STAGE -> new Continuations().stages();
       case ASK -> new Continuations().asks();
       case ELEMENT -> new Continuations().elements();
-      case TASK, TASK_AFTER_SEND, QUEUED_TASK, QUEUED_RUNNABLE, READ -> new Outside(Outside.Unit.valueOf(name()));
+      case TASK, TASK_AFTER_SEND, QUEUED_TASK, QUEUED_RUNNABLE, READ ->
+          new Outside(Outside.Unit.valueOf(name()));
       case REACTOR_MAP, REACTOR_FLAT_MAP, RX_FLAT_MAP, RX_ZIP ->
           new Pipelines(Pipelines.Shape.valueOf(name()));
     };
