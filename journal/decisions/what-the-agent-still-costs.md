@@ -21,7 +21,7 @@ The host kept the cores waiting for 8 s in the first run of 0.8.0. An ask with n
 
 ## Queued tasks
 
-With no agent a task takes 66 ns, nearly all in eight atomic operations. So 100 ns is room for about 1,000 instructions that hit the cache, at both ends together.
+With no agent a task takes 66 ns, most of it in the atomic operations of the queue, the worker and the future.
 What remains has no large part. By the profile of a future on crowded cores, in percent of both threads' time:
 
 | Share | Is |
@@ -69,4 +69,4 @@ One record for a strand and its receive would save about 5%, and is a new format
 
 So the hooks add 7 to 8% to the lines that a message touches, which matches the 7% of processor time [measured before](the-agents-time.md). The agent's process takes 1.5 points by itself.
 To keep 3%, the hooks would have to lose over two thirds of their lines. Half of them are in the hooks for a send and a receive, at 9 and 10 lines a call: a command of Pekko's persistence has 21 of each, nearly all the framework's own.
-No single instruction accounts for more than 17 of the 924 lines. We had hoped for one hook that the last fixes had made fat, and found none.
+No one load of data accounts for more than 17 of the 924 lines. We had hoped for one hook that the last fixes had made fat, and found none.
