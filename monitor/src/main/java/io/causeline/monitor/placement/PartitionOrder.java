@@ -1,5 +1,6 @@
 package io.causeline.monitor.placement;
 
+import java.util.Collections;
 import io.causeline.monitor.peer.Share;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
@@ -90,13 +91,31 @@ final class PartitionOrder {
       }
     }
     wishes.sort(Comparator.comparingLong(Wish::strength).thenComparing(Wish::member));
-    int share = partitions.size() / (members.size() - before.size());
+    Map<String, Integer> taken = inheritedFrom(before);
+    int share = Collections.min(taken.values()) + partitions.size() / taken.size();
     int rankShare = (Keys.PARTITIONS + members.size() - 1) / members.size();
-    Map<String, Integer> taken = new HashMap<>();
     grant(wishes, before.size(), taken, share, load, Integer.MAX_VALUE);
     // What does not divide evenly goes first to those who have room in the rank as a whole.
-    grant(wishes, before.size(), taken, share + 1, load, rankShare);
-    grant(wishes, before.size(), taken, share + 1, load, Integer.MAX_VALUE);
+    while (partitions.stream().anyMatch(at -> order(at).size() == before.size())) {
+      share++;
+      grant(wishes, before.size(), taken, share, load, rankShare);
+      grant(wishes, before.size(), taken, share, load, Integer.MAX_VALUE);
+    }
+  }
+
+  /** How many partitions each of the others would take over if these died, by the orders so far. */
+  private Map<String, Integer> inheritedFrom(List<String> dead) {
+    Map<String, Integer> inherited = new HashMap<>();
+    members.forEach(member -> inherited.put(member, 0));
+    dead.forEach(inherited::remove);
+    for (List<String> order : orders) {
+      order.stream()
+          .filter(inherited::containsKey)
+          .findFirst()
+          .filter(heir -> !heir.equals(order.get(0)))
+          .ifPresent(heir -> inherited.merge(heir, 1, Integer::sum));
+    }
+    return inherited;
   }
 
   private void grant(

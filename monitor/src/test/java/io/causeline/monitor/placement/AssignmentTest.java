@@ -51,6 +51,23 @@ class AssignmentTest {
     assertThat(loads(at -> assignment.keepers(at).stream())).allMatch(load -> load <= kept + 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8, 10, 12})
+  void anyTwoOfMoreLeaveNoneFarMoreThanItsShare(int size) {
+    List<String> members = members(size);
+    long share = (Keys.PARTITIONS + size - 3) / (size - 2);
+    for (String one : members) {
+      for (String other : members.subList(0, members.indexOf(one))) {
+        List<String> live = new ArrayList<>(members);
+        live.removeAll(List.of(one, other));
+        Assignment assignment = assign(members, live, live);
+
+        assertThat(loads(at -> Stream.of(assignment.ofPartition(at))))
+            .allMatch(load -> load <= share + 1);
+      }
+    }
+  }
+
   @Test
   void aSixthMonitorLeavesMostCopiesWhereTheyAre() {
     Assignment before = healthy(5);
