@@ -1,9 +1,9 @@
 package io.causeline.monitor.placement;
 
-import java.util.Collections;
 import io.causeline.monitor.peer.Share;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
