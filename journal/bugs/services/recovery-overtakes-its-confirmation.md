@@ -15,6 +15,6 @@ A `persists` then looks for the recoveries that overtook it, and a trigger waits
 | Match each recovery with the open writes | That list has no states, and leaves out the writes that are confirmed within their slice |
 | Only a doubt | It gives up both verdicts, and the forward forms would ask at every trigger |
 
-**Tests.** `StoredWritesTest.alsoIfTheWriterHearsOfItOnlyLater` crosses seven forms of rule with one node or two, a busy key, two delays, and a recovery of the event or of the one before. Each must be decided.
+**Tests.** `StoredWritesTest.alsoIfTheWriterHearsOfItOnlyLater` crosses seven forms of rule with one node or two, a busy key, two delays, and a recovery of the event or of the one before. Each must be decided. `lab/finds/run recovery-overtakes-its-confirmation` has a slow journal under real entities, and got 30 of its 50 verdicts wrong without the fix.
 
 **Cost.** Rules that name `persists` ask about two more questions for such an event, while some actor recovers events that are under a minute old or that its journal does not date. Beside a query they did already. It was not timed.
