@@ -11,9 +11,11 @@
 - A supervised fiber first waits for its maker's go-ahead. That brings nothing beyond its set-up, so it does not count as a wait. Otherwise none of its sends would be deeds.
 - The first try missed `background`. It asks for the effect of `cancel` while the fiber lives, and that effect joins when it is run.
 - A run that has let its fiber go must not save the deeds as it returns, since the next run may have begun.
+- Trying the fix with ordinary code gave 30 false reports in 250 flows. A finalizer's ask inside `timeout` or `both` was lost, though cancelling the outer fiber would have waited for it. So a fiber's deeds now take in those of the children that it started before its first cancelable wait, and would cancel: the pairs of `racePair`, and in ZIO all its own.
+- The same scenes showed that ZIO's `zipPar` and `foreachPar` still hid a forgotten join. They take their parts' results where they cannot be interrupted, which counted as a finalizer's wait. Now that adds only the parts' deeds, if those could have been interrupted.
 
 A fiber that is still alive when it is cancelled is joined whole, as in ZIO.
 
-**Tests.** `cats-forgottenJoin-*` in `LibrariesIT.waitsAreNeverRaces`; `lab/finds/run cancelling-supervisor-joins-the-ended`.
+**Tests.** `cats-forgottenJoin-*` and `zio-forgottenJoin-*` in `LibrariesIT.waitsAreNeverRaces`; `lab/finds/run cancelling-supervisor-joins-the-ended`.
 
 **Cost.** Two small objects for each fiber, and a second group for each supervisor.

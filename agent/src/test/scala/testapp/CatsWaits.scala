@@ -86,6 +86,9 @@ final class CatsWaits(shared: Shared) extends FiberWaits[IO[Any]](shared, "cats"
       "joinedBackground" -> ((child, meanwhile) => child.background.use(all(meanwhile, _))),
       "cancelAndJoin" -> ((child, meanwhile) => child.start.flatMap(fiber => all(meanwhile, fiber.cancel, IO.defer(fiber.join)))))
     for ((name, end) <- ends ++ joins; (kind, promise) <- promises) forgetJoin(s"$name-$kind", end, promise, joins.exists(_._1 == name))
+    val pairs = List[(String, F => F)]("timeout" -> (_.timeout(1.minute)), "both" -> (IO.both(_, sleep(1))), "par" -> (List(IO.unit, _, IO.unit).parSequence))
+    for ((name, end) <- ends.filter(end => Set("supervisor", "background")(end._1)); (pair, wrap) <- pairs)
+      forgetJoin(s"$name-$pair", (child, meanwhile) => end(wrap(child), meanwhile), promises.head._2)
     shared.play("cats-cancelThatIsNeverRun") {
       val heard = new Marks(shared)
       val child = shared.step(IO(heard.add()).start.unsafeRunSync())

@@ -88,6 +88,10 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
       (answer.await, answer.succeed(1))
     }
     for ((name, end) <- ends) forgetJoin(name, (child, meanwhile) => end(child.ensuring(ZIO.unit), meanwhile), () => promise())
+    val pairs = List[(String, F => F)]("timeout" -> (_.timeout(Duration.fromSeconds(60))), "joined" -> (_.fork.flatMap(_.join)),
+      "zipPar" -> (_.zipWithPar(sleep(1))((_, _) => ())), "foreachPar" -> (child => ZIO.foreachPar(List(ZIO.unit, child))(identity)))
+    for ((name, end) <- List(ends.head, ends.last); (pair, wrap) <- pairs)
+      forgetJoin(s"$name-$pair", (child, meanwhile) => end(wrap(child), meanwhile), () => promise())
     for ((name, make) <- List("sequential" -> Scope.make, "parallel" -> Scope.parallel); joins <- List(false, true))
       shared.play(s"zio-forgottenJoin-quickChild-$name-$joins") {
         val heard = new Marks(shared)

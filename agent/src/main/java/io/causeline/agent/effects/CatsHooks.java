@@ -17,6 +17,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Signs;
 import io.causeline.recorder.fields.StoredField;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,15 @@ public final class CatsHooks {
     public static void exit(@This Holder fiber, @FieldValue(MASKS) int mustBeThere) {
       StoredField masks = MASKS_FIELDS.get(fiber.getClass());
       Fiber.make(fiber, new Deeds(() -> masks.wholeIn(fiber) == 0));
+    }
+  }
+
+  /** It is one of a pair, as in {@code both} or {@code timeout}, which is cancelled with its maker. */
+  @Hook(in = FIBER, method = "setCallback")
+  public static final class RaceIoFiber {
+    @OnMethodEnter
+    public static void enter(@This Holder child) {
+      Objects.requireNonNull(Fiber.running()).deeds.adopt(Fiber.of(child).deeds);
     }
   }
 

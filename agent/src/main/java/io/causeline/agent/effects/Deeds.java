@@ -7,6 +7,8 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.Waits;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,20 @@ final class Deeds implements Continuation.Witness {
   /** Whether it has had a wait that could have been interrupted. */
   private boolean hasWaited;
 
+  /** Those of the children that it started before such a wait, and would interrupt in turn. */
+  private Pools.@Nullable Work ofChildren;
+
+  /** Its parent's {@link #ofChildren}, if it is one of those. */
+  private volatile Pools.@Nullable Work ofSiblings;
+
+  /** Whether its maker had had no such wait when it was made. */
+  private final boolean isEarly;
+
+  /** Whether it could have been interrupted at any of its sends or waits. */
+  private volatile boolean wasInterruptible;
+
+  private boolean wasLastWaitSure;
+
   private Waiter waiter = Waiter.ANYBODY;
 
   /** A new fiber has its maker's, since it may end a scope in that one's place. */
@@ -41,6 +57,7 @@ final class Deeds implements Continuation.Witness {
     this.isInterruptible = isInterruptible;
     Deeds makers = in(Frames.current().top());
     past = makers == null ? null : makers.soFar();
+    isEarly = makers != null && !makers.hasWaited;
   }
 
   /** Those of the fiber whose run this frame is, if it has any. */
@@ -50,7 +67,11 @@ final class Deeds implements Continuation.Witness {
 
   @Override
   public void beforeAct() {
-    isDue |= !hasWaited || !isInterruptible.getAsBoolean();
+    boolean mayBeCut = isInterruptible.getAsBoolean();
+    isDue |= !hasWaited || !mayBeCut;
+    if (mayBeCut && !wasInterruptible) {
+      wasInterruptible = true;
+    }
   }
 
   @Override
@@ -58,10 +79,9 @@ final class Deeds implements Continuation.Witness {
     if (waiter == Waiter.GROUP) {
       return;
     } else if (isInterruptible.getAsBoolean() && (waiter == Waiter.FIBER || isLibraryReading())) {
-      var unused = soFar();
-      hasWaited = true;
+      noteWait();
     } else {
-      isDue = true;
+      noteSureWait();
     }
   }
 
@@ -69,7 +89,43 @@ final class Deeds implements Continuation.Witness {
   void afterWait() {
     boolean mayHaveBeenCut = isInterruptible.getAsBoolean();
     hasWaited |= mayHaveBeenCut;
-    isDue |= !mayHaveBeenCut;
+    if (!mayHaveBeenCut) {
+      noteSureWait();
+    }
+  }
+
+  private void noteWait() {
+    var unused = soFar();
+    hasWaited = true;
+    wasLastWaitSure = false;
+    wasInterruptible = true;
+  }
+
+  /**
+   * Notes that the running code takes the result of a part of a parallel effect. ZIO does that where
+   * it cannot be interrupted, but only after a wait that could have been, if the part could.
+   */
+  static void takePart(Deeds part, @Nullable Completion result) {
+    Frame frame = Frames.current().top();
+    Deeds own = in(frame);
+    if (own == null || result == null || own.wasLastWaitSure || !part.wasInterruptible) {
+      Results.take(result);
+      return;
+    }
+    own.noteWait();
+    waitAs(Waiter.GROUP, frame, () -> Waits.join(frame, result));
+    if (part.isEarly) {
+      own.past = Folds.shorten(Completion.both(part.past, own.past), null);
+    }
+  }
+
+  private void noteSureWait() {
+    wasLastWaitSure = true;
+    isDue = true;
+    if (!hasWaited) {
+      // A fiber that can never be interrupted would gather children for ever.
+      ofChildren = null;
+    }
   }
 
   /** The application's own blocking call cannot be interrupted. */
@@ -106,6 +162,35 @@ final class Deeds implements Continuation.Witness {
       past = Results.ownPast();
     }
     return past;
+  }
+
+  /** Notes a child that it has just started. Call it from its own run. */
+  void adopt(Deeds child) {
+    if (!hasWaited) {
+      ofChildren = ofChildren == null ? new Pools.Work() : ofChildren;
+      child.ofSiblings = ofChildren;
+    }
+  }
+
+  /** The same with its children's, for a fiber whose own work is over. */
+  @Nullable Completion inAll() {
+    var unused = soFar();
+    if (ofChildren != null) {
+      past = Folds.shorten(Completion.both(ofChildren.fold(), past), null);
+    }
+    return past;
+  }
+
+  /** Notes that the fiber ends, and returns them all. */
+  @Nullable Completion end() {
+    Completion all = inAll();
+    Pools.Work siblings = ofSiblings;
+    if (siblings != null) {
+      siblings.add(all);
+    }
+    ofChildren = null;
+    ofSiblings = null;
+    return all;
   }
 
   /** As of the end of its latest run. */

@@ -33,6 +33,9 @@ public final class Fiber {
   /** Its past when it counted itself among the parts of a parallel loop that have ended. */
   volatile @Nullable Completion counted;
 
+  /** Whether it is one side of a {@code zipWithPar}. */
+  volatile boolean isSide;
+
   /** Its past at its end. */
   volatile @Nullable Completion end;
 
@@ -144,6 +147,7 @@ public final class Fiber {
     Group own = children == null ? new Group() : children;
     children = own;
     child.siblings = own;
+    deeds.adopt(child.deeds);
     if (child.end != null) {
       own.add(child, child.deeds.saved());
     }
@@ -157,7 +161,7 @@ public final class Fiber {
       children.join();
       children = null;
     }
-    Completion done = deeds.soFar();
+    Completion done = deeds.end();
     end = Results.ownPast();
     Group others = siblings;
     if (others != null) {

@@ -67,7 +67,7 @@ final class Group {
   /** The same for a member whom that wait would have interrupted. */
   void leaveDeeds() {
     Deeds deeds = Deeds.in(Frames.current().top());
-    add(Fiber.running(), deeds == null ? Results.ownPast() : deeds.soFar());
+    add(Fiber.running(), deeds == null ? Results.ownPast() : deeds.inAll());
   }
 
   void add(@Nullable Fiber member, @Nullable Completion past) {

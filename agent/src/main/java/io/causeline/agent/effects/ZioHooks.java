@@ -253,7 +253,11 @@ public final class ZioHooks {
     public static void exit(@Argument(0) Holder held, @Return @Nullable Object exit) {
       Fiber fiber = Fiber.of(held);
       Fiber reader = Fiber.running();
-      if (exit != null && reader != fiber && (reader == null || !reader.overlooks(fiber))) {
+      if (exit == null || reader == fiber || (reader != null && reader.overlooks(fiber))) {
+        return;
+      } else if (fiber.isSide) {
+        Deeds.takePart(fiber.deeds, fiber.end);
+      } else {
         Results.take(fiber.end);
       }
     }
@@ -284,7 +288,9 @@ public final class ZioHooks {
   public static final class CountLoopsPart {
     @OnMethodEnter
     public static void enter() {
-      Objects.requireNonNull(Fiber.running()).counted = Results.ownPast();
+      Fiber part = Objects.requireNonNull(Fiber.running());
+      var unused = part.deeds.inAll();
+      part.counted = Results.ownPast();
     }
   }
 
@@ -293,7 +299,15 @@ public final class ZioHooks {
   public static final class TakeLoopsPart {
     @OnMethodEnter
     public static void enter(@This Holder part) {
-      Results.take(Fiber.of(part).counted);
+      Deeds.takePart(Fiber.of(part).deeds, Fiber.of(part).counted);
+    }
+  }
+
+  @Hook(in = "zio.ZIO", method = "*zipWithPar*", at = "Fiber.join")
+  public static final class JoinSide {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder side) {
+      Fiber.of(side).isSide = true;
     }
   }
 
