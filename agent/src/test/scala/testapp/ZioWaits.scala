@@ -89,6 +89,8 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
     }
     for ((name, end) <- ends) forgetJoin(name, (child, meanwhile) => end(child.ensuring(ZIO.unit), meanwhile), () => promise())
     val pairs = List[(String, F => F)]("timeout" -> (_.timeout(Duration.fromSeconds(60))), "joined" -> (_.fork.flatMap(_.join)),
+      // On the side's own thread, its parent joins it before it has ended.
+      "slowSide" -> (_.zipWithPar(ZIO.attempt(()))((_, _) => ()).onExecutor(Executor.fromJavaExecutor(_.run()))),
       "zipPar" -> (_.zipWithPar(sleep(1))((_, _) => ())), "foreachPar" -> (child => ZIO.foreachPar(List(ZIO.unit, child))(identity)))
     for ((name, end) <- List(ends.head, ends.last); (pair, wrap) <- pairs)
       forgetJoin(s"$name-$pair", (child, meanwhile) => end(wrap(child), meanwhile), () => promise())

@@ -36,6 +36,9 @@ public final class Fiber {
   /** Whether it is one side of a {@code zipWithPar}. */
   volatile boolean isSide;
 
+  /** Such a side of its own, which has given its result and has yet to end. */
+  @Nullable Fiber awaitedSide;
+
   /** Its past at its end. */
   volatile @Nullable Completion end;
 

@@ -4,6 +4,7 @@ import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;
@@ -76,7 +77,13 @@ public final class ZioHooks {
     @OnMethodEnter
     public static void enter(@This Holder result, @MethodName String method) {
       Fiber fiber = Fiber.running();
-      if (fiber == null || fiber.quickChild == null || !method.equals("effect")) {
+      if (fiber == null || !method.equals("effect")) {
+        Results.takeFrom(result);
+      } else if (fiber.awaitedSide != null) {
+        Completion end = result.causelineHeld() instanceof Completion past ? past : null;
+        Deeds.takePart(fiber.awaitedSide.deeds, end);
+        fiber.awaitedSide = null;
+      } else if (fiber.quickChild == null) {
         Results.takeFrom(result);
       }
     }
@@ -253,6 +260,9 @@ public final class ZioHooks {
     public static void exit(@Argument(0) Holder held, @Return @Nullable Object exit) {
       Fiber fiber = Fiber.of(held);
       Fiber reader = Fiber.running();
+      if (fiber.isSide && reader != null && reader != fiber) {
+        reader.awaitedSide = exit == null ? fiber : null;
+      }
       if (exit == null || reader == fiber || (reader != null && reader.overlooks(fiber))) {
         return;
       } else if (fiber.isSide) {
