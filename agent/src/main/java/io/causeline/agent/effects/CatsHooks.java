@@ -70,7 +70,9 @@ public final class CatsHooks {
     }
   }
 
-  /** It is one of a pair, as in {@code both} or {@code timeout}, which is cancelled with its maker. */
+  /**
+   * It is one of a pair, as in {@code both} or {@code timeout}, which is cancelled with its maker.
+   */
   @Hook(in = FIBER, method = "setCallback")
   public static final class RaceIoFiber {
     @OnMethodEnter

@@ -102,8 +102,8 @@ final class Deeds implements Continuation.Witness {
   }
 
   /**
-   * Notes that the running code takes the result of a part of a parallel effect. ZIO does that where
-   * it cannot be interrupted, but only after a wait that could have been, if the part could.
+   * Notes that the running code takes the result of a part of a parallel effect. ZIO does that
+   * where it cannot be interrupted, but only after a wait that could have been, if the part could.
    */
   static void takePart(Deeds part, @Nullable Completion result) {
     Frame frame = Frames.current().top();
