@@ -34,10 +34,17 @@ class AllHooksTest {
                     .allMatch(MAY_GET_STAND_INS::contains))
         .map(Site::name)
         // The first hands its list to the JDK's view. The second waits on the response's future.
-        // The third gives an equal effect of the library's own class, in place of a constant one.
+        // The next three give an equal effect of the library's own class.
         // The others wrap a task for a pool that only runs it.
         .containsExactlyInAnyOrder(
-            "ListPartition", "ServeOnNetty", "CancelEnded", "GiveToComputePool", "GiveToScheduler");
+            "ListPartition",
+            "ServeOnNetty",
+            "CancelEnded",
+            "JoinCancelled",
+            "InterruptScoped",
+            "GiveToComputePool",
+            "GiveToTimer",
+            "GiveToScheduler");
   }
 
   /** The application's own executor can open what a dispatcher gives it. */
