@@ -104,7 +104,7 @@ class NotesIT {
         .filteredOn(seen -> seen.event() == EventKind.START)
         .map(Sighting::kind)
         .contains("Stock", "Till", "Cart")
-        .doesNotContain("Shelves");
+        .doesNotContain("Shelves", "Actor");
   }
 
   @Test

@@ -141,6 +141,45 @@ class EarlyReadTest {
     assertThat(scene.counts("r").held()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          when RELEASE must be preceded by ACK within 200ms                  | 0
+          when RELEASE must be caused by ACK within 200ms                    | 0
+          when ACK must be followed by RELEASE within 200ms                  | 0
+          when ACK must cause RELEASE within 200ms                           | 0
+          when ACK must be followed by Dock(s) sends Release within 2 steps or 200ms | 0
+          when RELEASE must not be preceded by ACK within 200ms              | 1
+          when RELEASE must not be caused by ACK within 200ms                | 1
+          when ACK must not be followed by RELEASE within 200ms              | 1
+          when ACK must not cause RELEASE within 200ms                       | 1
+          never ACK then RELEASE within 200ms                                | 1
+          """)
+  void aLateConfirmationPutsNoReadOutsideTheWindow(String rule, int reports) throws RuleException {
+    for (boolean keyIsBusy : new boolean[] {false, true}) {
+      var config = new EngineConfig(64 << 20);
+      config.busyKeyEvents = keyIsBusy ? 1 : config.busyKeyEvents;
+      String text =
+          rule.replace("ACK", "Payment persists Ack(shipment: s)")
+              .replace("RELEASE", "Dock sends Release(shipment: s)");
+      scene = new Scene(config, "rule r { " + text + " }");
+      scene.pass(ofSeconds(6));
+      payment = scene.east.start("Payment", 7);
+      write = payment.wakes().records(stores(2));
+      scene.pass(ofMillis(50));
+      scene.west.start("Dock", 7).receives(read()).sends(new Release(7));
+      scene.pass(ofSeconds(2));
+      confirm();
+      scene.pass(ofSeconds(9));
+
+      assertThat(scene.gaps()).as("busy: %s", keyIsBusy).isEmpty();
+      assertThat(scene.reports()).as("busy: %s", keyIsBusy).hasSize(reports);
+      assertThat(scene.reports().toString()).doesNotContain("outside the window");
+    }
+  }
+
   @Test
   void aHistoryDiscountsNoLossBetweenItsWriteAndTheConfirmation() throws RuleException {
     writeUnder(

@@ -8,6 +8,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.state.ShownSuspects;
 import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
@@ -102,14 +103,12 @@ class SuspectsAtTakeoverTest {
   }
 
   @Test
-  void soDoesAnOwnerClearMoreThanItRemembersWithNoTakeover() {
-    suspectCorrectFlows(17_000, SuspectsAtTakeoverTest::isOfFirstPartition);
+  void aTriggerWhoseSuspectIsForgottenIsClearedAllTheSame() {
+    var shown = new ShownSuspects();
+    IntStream.rangeClosed(1, 17_000).forEach(trigger -> shown.add(-trigger, trigger));
 
-    scene.west.becomes(Status.LIVE);
-    scene.pass(ofSeconds(10));
-
-    assertThat(scene.counts("paid").held()).isEqualTo(17_000);
-    assertThat(scene.suspects().size()).isZero();
+    assertThat(IntStream.rangeClosed(1, 17_000)).allMatch(it -> shown.remove(-it, it, it));
+    assertThat(shown.remove(0, 0, 9_000)).as("a later one that had no suspect").isFalse();
   }
 
   private void suspectCorrectFlows(int flows) {

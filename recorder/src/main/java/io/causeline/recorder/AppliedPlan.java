@@ -278,7 +278,7 @@ public final class AppliedPlan {
   private RoleReader newReader(RoleKey key) {
     Role role = role(key);
     // A class that is only presumed may merely enclose the actor's.
-    if (!key.kindOpen() || key.entityType() != null || key.type() == Object.class) {
+    if (!key.kindOpen() || key.entityType() != null || !key.kindsByGlob().isEmpty()) {
       sighted(role, EventKind.START, key.type());
       sightedKind(role);
     }

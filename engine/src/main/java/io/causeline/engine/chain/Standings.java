@@ -137,8 +137,15 @@ public final class Standings {
 
   /** A match that follows the trigger and still does not count has come after its steps ran out. */
   private boolean isOutsideWindow(Standing.Order order, long apart) {
-    return (clause.withinMicros() != Clause.NONE && Math.abs(apart) > clause.withinMicros())
+    return (clause.withinMicros() != Clause.NONE
+            && Math.abs(apart) > clause.withinMicros()
+            && !goesAgainstClocks(order, apart))
         || (violated && order == Standing.Order.AFTER && asksForAnyPath(Relation.FOLLOWED_BY));
+  }
+
+  /** As when a query reads an event before its journal confirms it. */
+  private static boolean goesAgainstClocks(Standing.Order order, long apart) {
+    return order == Standing.Order.BEFORE ? apart > 0 : order == Standing.Order.AFTER && apart < 0;
   }
 
   private static boolean leads(Event from, Event to, Collection<Link> links) {
@@ -149,6 +156,16 @@ public final class Standings {
     String distance = Summary.distance(Math.abs(apart));
     String window = isOutsideWindow(order, apart) ? ", outside the window" : "";
     String head = Summary.capitalized(match);
+    if (goesAgainstClocks(order, apart) && Math.abs(apart) > skew) {
+      return "%s came %s %s%s, since a path leads from one to the other, though it is %s %s on the clock."
+          .formatted(
+              head,
+              apart > 0 ? "before" : "after",
+              triggers,
+              window,
+              distance,
+              apart > 0 ? "later" : "earlier");
+    }
     return head
         + switch (order) {
           case BEFORE ->

@@ -9,6 +9,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,11 @@ final class BusyKeySearch {
     long since = Math.min(record.clock, trial.clock);
     long skew = key.coverage.nodeClocks.skewBetween(record.id, trial.record, since);
     work++;
-    long apart = Math.abs(record.clock - trial.clock);
+    long apart =
+        check.relation.backward()
+            ? Orders.apart(record.clock, record.type.event() == EventKind.PERSIST, trial.clock)
+            : Orders.apart(
+                trial.clock, check.relation.forward() && key.isPersists(trial.cell), record.clock);
     long within = check.hasTime ? check.clause.withinMicros() : Long.MAX_VALUE / 2;
     Answer matches = apart > within + skew ? Answer.NO : key.matches(check, record, trial.bindings);
     if (matches == Answer.NO) {

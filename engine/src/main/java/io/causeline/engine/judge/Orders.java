@@ -296,9 +296,22 @@ final class Orders {
     return key.coverage.nodeClocks.skewBetween(row.id(a), row.id(b), since);
   }
 
-  /** Whether two events are at most so far apart. No clock's error is above {@code skewMost}. */
-  Answer areWithin(int a, int b, long micros, long skewMost) {
-    long excess = Math.abs(row.clock(a) - row.clock(b)) - micros;
+  /**
+   * How long after an event another one came that follows it. A {@code persists} has the time of
+   * its confirmation, and what follows from a read before that is not late, however early it is.
+   */
+  static long apart(long earlier, boolean isPersists, long later) {
+    return isPersists ? later - earlier : Math.abs(later - earlier);
+  }
+
+  /**
+   * Whether two events are at most so far apart. No clock's error is above {@code skewMost}.
+   *
+   * @param inOrder whether only a {@code b} that follows {@code a} counts
+   */
+  Answer areWithin(int a, int b, boolean inOrder, long micros, long skewMost) {
+    boolean isReversed = inOrder && row.clock(b) < row.clock(a);
+    long excess = apart(row.clock(a), isReversed && key.isPersists(a), row.clock(b)) - micros;
     long atMost = excess + key.coverage.standstills.between(row.clock(a), row.clock(b));
     long skew = atMost <= -skewMost ? skewMost : skewBetween(a, b);
     return atMost <= -skew || excess > skew ? Answer.of(excess <= 0) : Answer.UNKNOWN;
@@ -307,7 +320,7 @@ final class Orders {
   /** The same for the window of the {@code then} that follows one slot of a sequence. */
   Answer followsInTime(Check check, Slot slot, int earlier, int later) {
     long micros = check.rule.thenMicros().get(check.earlier.indexOf(slot));
-    return micros == Clause.NONE ? Answer.YES : areWithin(earlier, later, micros, key.skewSince(0));
+    return micros == Clause.NONE ? Answer.YES : areWithin(earlier, later, true, micros, key.skewSince(0));
   }
 
   /** Whether the clocks show an event to be earlier than any end that may close a window. */

@@ -378,7 +378,14 @@ final class RelationCounter {
     Check check = trial.check;
     long clock = row.clock(cell);
     if (check.hasTime) {
-      Answer within = orders.areWithin(cell, trial.cell, check.clause.withinMicros(), trial.skew);
+      boolean forward = check.relation.forward();
+      Answer within =
+          orders.areWithin(
+              forward ? trial.cell : cell,
+              forward ? cell : trial.cell,
+              check.relation != Relation.CONCURRENT_WITH,
+              check.clause.withinMicros(),
+              trial.skew);
       return within == Answer.UNKNOWN ? unsure(within, Doubt.CLOCK) : within;
     }
     if (!check.closesWithHistory || check.historyUntil == null) {

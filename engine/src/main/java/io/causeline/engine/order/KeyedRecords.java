@@ -112,10 +112,15 @@ final class KeyedRecords {
 
   private @Nullable Asked asked(long key, long from, long to) {
     for (Asked asked : byKey.getOrDefault(key, List.of())) {
-      if (asked.from <= from && asked.to >= to) {
+      if (asked.from <= from && asked.to >= to && !fallsShort(asked.lookup, from)) {
         return asked;
       }
     }
     return null;
+  }
+
+  /** What the archives lack says nothing of recent slices, whose owners may have it all. */
+  private boolean fallsShort(Lookup lookup, long from) {
+    return lookup.ofArchives && lookup.done && lookup.reply.partial && !graph.isOld(from);
   }
 }

@@ -197,6 +197,12 @@ class EngineAgreesWithVerifierTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {7160200001662L, 161800001132L})
+  void onChainsThatOnceLackedAWrite(long seed) {
+    assertThat(Case.of(seed).run().faults()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {5000000404528L, 5000000501943L, 5000000704575L})
   void onTrueChainsThatTheVerifierOnceRefused(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();

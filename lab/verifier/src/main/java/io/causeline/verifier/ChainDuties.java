@@ -292,7 +292,7 @@ final class ChainDuties {
   private void requireNearest(
       long from, long to, IntPredicate wanted, long settledAt, String what) {
     int[] shown = shown(wanted);
-    IntPredicate afterVerdict = event -> run.time(event) + desk.tolerance() >= settledAt;
+    IntPredicate afterVerdict = event -> run.recordedAt(event) + desk.tolerance() >= settledAt;
     boolean grownFully = Arrays.stream(shown).filter(afterVerdict).count() >= MATCHES_SHOWN;
     long reach =
         Arrays.stream(shown)

@@ -124,6 +124,14 @@ final class Run {
         : confirmations.getOrDefault(new Verifier.Write(node(event), time(event)), time(event));
   }
 
+  /** How long after one event another came, which may have read it before it was confirmed. */
+  long apart(int earlier, int later, long tolerance) {
+    long apart = recordedAt(later) - recordedAt(earlier);
+    boolean mayBeRead =
+        recordedAt(earlier) > time(earlier) && recordedAt(later) + tolerance >= time(earlier);
+    return mayBeRead ? apart : Math.abs(apart);
+  }
+
   void confirm(Map<Verifier.Write, Long> times) {
     confirmations = times;
     times.forEach(

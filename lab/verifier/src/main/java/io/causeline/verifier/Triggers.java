@@ -84,7 +84,7 @@ final class Triggers {
     /** Whether an event, so many places before the trigger, is followed soon enough by the next. */
     private Answer inTime(int places, int event, int next) {
       long within = rule.thenMicros().get(earlier.size() - places);
-      long apart = Math.abs(desk.run().recordedAt(next) - desk.run().recordedAt(event));
+      long apart = desk.run().apart(event, next, desk.tolerance());
       return within == Clause.NONE ? Answer.YES : Answer.atMost(apart, within, desk.tolerance());
     }
 

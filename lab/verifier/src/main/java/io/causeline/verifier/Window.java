@@ -1,6 +1,7 @@
 package io.causeline.verifier;
 
 import io.causeline.rules.Clause;
+import io.causeline.rules.Relation;
 import io.causeline.rules.Services;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ final class Window {
   final @Nullable StepWindow steps;
   private final Desk desk;
   private final Run run;
+  private final Relation relation;
+  private final int triggerEvent;
   private final long triggerTime;
   private final long within;
 
@@ -30,6 +33,8 @@ final class Window {
     this.desk = desk;
     run = desk.run();
     Clause clause = plan.clause();
+    relation = clause.relation();
+    triggerEvent = trigger.event();
     triggerTime = run.recordedAt(trigger.event());
     within = clause.withinMicros() == Clause.NONE ? NEVER : clause.withinMicros();
     long reach = within + desk.tolerance();
@@ -65,9 +70,17 @@ final class Window {
     return lives;
   }
 
+  private long apart(int event) {
+    return relation.backward()
+        ? run.apart(event, triggerEvent, desk.tolerance())
+        : relation.forward()
+            ? run.apart(triggerEvent, event, desk.tolerance())
+            : Math.abs(run.recordedAt(event) - triggerTime);
+  }
+
   Answer contains(int event) {
     Answer inside =
-        Answer.atMost(Math.abs(run.recordedAt(event) - triggerTime), within, desk.tolerance());
+        Answer.atMost(apart(event), within, desk.tolerance());
     if (possibleEnd != Run.NONE && notAfter(event, possibleEnd) != Answer.YES) {
       boolean outside = certainEnd != Run.NONE && notAfter(event, certainEnd) == Answer.NO;
       inside = inside.and(outside ? Answer.NO : Answer.MAYBE);
