@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import io.causeline.report.Gap;
+import io.causeline.report.Judged;
 import io.causeline.report.Report;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Sighting;
@@ -113,6 +114,9 @@ public interface StoredFindings {
 
   /** As the partitions' coverage has them. */
   LeftTriggers leftTriggers();
+
+  /** By partition, that of each one that has stated any. */
+  Map<Integer, Judged> coverage();
 
   /** A set's latest versions, oldest first. Only the version {@code textOf} has its text. */
   List<SetVersion> versionsOf(String set, int textOf);

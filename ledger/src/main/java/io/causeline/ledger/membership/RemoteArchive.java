@@ -10,6 +10,7 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.group.Position;
 import io.causeline.ledger.raft.Replica;
 import io.causeline.report.Gap;
+import io.causeline.report.Judged;
 import io.causeline.report.Report;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Sighting;
@@ -49,7 +50,8 @@ public final class RemoteArchive implements StoredFindings {
     REFUSED,
     AUDIT,
     GIVEN_UP,
-    LEFT
+    LEFT,
+    COVERAGE
   }
 
   /** {@code text} is an id, or a search's page. */
@@ -101,9 +103,10 @@ public final class RemoteArchive implements StoredFindings {
       List<SetVersion> versions,
       List<String> sets,
       Map<String, String> links,
-      LeftTriggers left) {
-    Answer(LeftTriggers left) {
-      this(List.of(), null, List.of(), null, List.of(), List.of(), List.of(), Map.of(), left);
+      LeftTriggers left,
+      Map<Integer, Judged> coverage) {
+    Answer(LeftTriggers left, Map<Integer, Judged> coverage) {
+      this(List.of(), null, List.of(), null, List.of(), List.of(), List.of(), Map.of(), left, coverage);
     }
 
     Answer(
@@ -111,7 +114,7 @@ public final class RemoteArchive implements StoredFindings {
         List<SetVersion> versions,
         List<String> sets,
         Map<String, String> links) {
-      this(List.of(), null, List.of(), null, catalog, versions, sets, links, LeftTriggers.UNKNOWN);
+      this(List.of(), null, List.of(), null, catalog, versions, sets, links, LeftTriggers.UNKNOWN, Map.of());
     }
 
     Answer(List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {
@@ -124,7 +127,7 @@ public final class RemoteArchive implements StoredFindings {
           List.of(),
           List.of(),
           Map.of(),
-          LeftTriggers.UNKNOWN);
+          LeftTriggers.UNKNOWN, Map.of());
     }
   }
 
@@ -248,6 +251,11 @@ public final class RemoteArchive implements StoredFindings {
     return ask(Kind.LEFT, null, 0, 0, null).left();
   }
 
+  @Override
+  public Map<Integer, Judged> coverage() {
+    return ask(Kind.COVERAGE, null, 0, 0, null).coverage();
+  }
+
   /** The voter's end. */
   public static byte[] answer(byte[] json, Replica replica) throws IOException {
     Question asked = Codec.read(json, Question.class);
@@ -299,7 +307,8 @@ public final class RemoteArchive implements StoredFindings {
       case VERSIONS ->
           new Answer(
               List.of(), archive.versionsOf(id, (int) asked.sequence()), List.of(), Map.of());
-      case LEFT -> new Answer(archive.leftTriggers());
+      case LEFT -> new Answer(archive.leftTriggers(), Map.of());
+      case COVERAGE -> new Answer(LeftTriggers.UNKNOWN, archive.coverage());
       case LINKS -> new Answer(List.of(), List.of(), List.of(), archive.links());
       case GROUP_OF -> new Answer(List.of(), null, archive.groupOf(id).stream().toList(), null);
       case SUSPECT_GROUPS ->

@@ -8,6 +8,7 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.disk.Database;
 import io.causeline.report.Gap;
+import io.causeline.report.Judged;
 import io.causeline.report.Report;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Sighting;
@@ -129,6 +130,11 @@ public final class CurrentArchive implements StoredFindings {
   @Override
   public LeftTriggers leftTriggers() {
     return query(StoredFindings::leftTriggers);
+  }
+
+  @Override
+  public Map<Integer, Judged> coverage() {
+    return query(StoredFindings::coverage);
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.causeline.ledger.layout.PackedReport;
 import io.causeline.ledger.layout.SearchIndexes;
 import io.causeline.ledger.layout.SuspectReader;
 import io.causeline.report.Gap;
+import io.causeline.report.Judged;
 import io.causeline.report.Report;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Keys;
@@ -261,7 +262,12 @@ final class ArchiveReader implements StoredFindings {
 
   @Override
   public LeftTriggers leftTriggers() {
-    return LeftTriggers.of(CoverageWriter.read(reading), Keys.PARTITIONS);
+    return LeftTriggers.of(coverage().values(), Keys.PARTITIONS);
+  }
+
+  @Override
+  public Map<Integer, Judged> coverage() {
+    return CoverageWriter.read(reading);
   }
 
   @Override

@@ -34,10 +34,12 @@ final class CoverageWriter implements GapList {
     }
   }
 
-  /** That of each partition that has stated any. */
-  static List<Judged> read(Database.Reading stored) {
-    List<Judged> all = new ArrayList<>();
-    stored.ascend(Layout.COVERAGE, "", (key, json) -> all.add(Codec.read(json, Judged.class)));
+  static Map<Integer, Judged> read(Database.Reading stored) {
+    Map<Integer, Judged> all = new HashMap<>();
+    stored.ascend(
+        Layout.COVERAGE,
+        "",
+        (key, json) -> all.put(Integer.valueOf(key), Codec.read(json, Judged.class)) == null);
     return all;
   }
 

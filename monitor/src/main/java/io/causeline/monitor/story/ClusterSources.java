@@ -7,6 +7,13 @@ import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.report.Gap;
+import io.causeline.report.Judged;
+import io.causeline.report.NodeState;
+import io.causeline.report.coverage.LateChecks;
+import java.util.Map;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import java.util.List;
@@ -26,6 +33,7 @@ final class ClusterSources implements Sources {
   private final GapTimes gaps;
   private final StoryThrottle throttle;
   private @Nullable StoredFindings proven;
+  private @Nullable Map<Integer, Judged> coverage;
   private long waitsUntil = Long.MAX_VALUE;
 
   /** Any thread may read it. */
@@ -85,7 +93,18 @@ final class ClusterSources implements Sources {
 
   @Override
   public Stream<Gap> gaps(long from, long to) {
-    return gaps.overlapping(from, to, ledger());
+    Map<String, List<Integer>> ids =
+        around.ledger().view().roster().stream()
+            .collect(groupingBy(NodeState::name, mapping(NodeState::id, toList())));
+    return gaps.overlapping(from, to, ledger())
+        .flatMap(
+            gap ->
+                LateChecks.ruleByRule(gap, this::coverage, it -> ids.getOrDefault(it, List.of())));
+  }
+
+  private Map<Integer, Judged> coverage() {
+    coverage = coverage != null ? coverage : ledger().coverage();
+    return coverage;
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.causeline.report.JudgedRule;
 import io.causeline.report.Lack;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
+import io.causeline.report.coverage.LateChecks;
 import io.causeline.report.coverage.LeftTriggers;
 import io.causeline.wire.Keys;
 import java.time.Instant;
@@ -79,6 +80,26 @@ class CoverageTest {
     pass = now;
     cover(judged());
     assertThat(marks(SILENCE, KEYED)).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void aSilenceIsCheckedForOneRuleThoughAnotherHasGone() {
+    Gap shared = SILENCE.withRules(List.of("r", "edited"));
+    state(shared);
+    lacks = List.of(Lack.ofNode(SHOP, 0, 2 * SECOND, /* hasOwnGap= */ true));
+    cover(judged());
+    assertThat(marksByRule(shared)).containsExactly(null, null);
+
+    lacks = List.of();
+    pass = now;
+    cover(judged());
+    assertThat(marks(shared)).containsOnlyNulls();
+    assertThat(marksByRule(shared)).containsExactly(0L, null);
+  }
+
+  private Stream<@Nullable Long> marksByRule(Gap gap) {
+    return LateChecks.ruleByRule(gap, store.archive()::coverage, name -> List.of(SHOP))
+        .map(it -> it.checkedLate().get(RANGE));
   }
 
   @Test

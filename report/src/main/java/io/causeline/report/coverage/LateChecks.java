@@ -11,6 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Derives each gap's {@code checkedLate} from the partitions' coverage. Nobody else writes it. When
@@ -47,6 +50,32 @@ public final class LateChecks {
   /** Whether every partition has a word to say of a gap, once it has judged that far. */
   public static boolean concernsAll(Gap gap, boolean lookedAgain) {
     return OF_DELAYS.contains(gap.cause()) || (lookedAgain && isUndoneByRepeat(gap));
+  }
+
+  /**
+   * A gap for a delay as one for each of its rules. Its own marks speak for all of them, and so
+   * never come if one was edited meanwhile. Any other gap stays as it is.
+   *
+   * @param coverage by partition
+   * @param idsOf the ids of the nodes with a name
+   */
+  public static Stream<Gap> ruleByRule(
+      Gap gap, Supplier<Map<Integer, Judged>> coverage, Function<String, List<Integer>> idsOf) {
+    if (gap.to() == null || gap.rules().size() < 2 || !OF_DELAYS.contains(gap.cause())) {
+      return Stream.of(gap);
+    }
+    return gap.rules().stream()
+        .map(
+            rule -> {
+              Gap own = gap.withRules(List.of(rule));
+              Map<Integer, Long> marks = new HashMap<>(gap.checkedLate());
+              coverage
+                  .get()
+                  .forEach(
+                      (partition, judged) ->
+                          judged.leftUnder(own, idsOf).ifPresent(it -> marks.put(partition, it)));
+              return own.withCheckedLate(marks);
+            });
   }
 
   /** Holds the gaps against new coverage, by partition, and returns how far that has come. */
