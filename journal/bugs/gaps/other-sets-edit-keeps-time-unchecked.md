@@ -1,4 +1,4 @@
-# Another set's edit keeps a silence unchecked (open)
+# Another set's edit keeps a silence unchecked
 
 **Found by** a tester of 0.8.0.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A silence's gap names the rules of all sets, and `checkedLate` speaks for all of a gap's rules. The edited rule's triggers were never checked.
 
-**Fix.** None yet. One design was to mark the gap, and give the edited rule a gap of its own. But a program that reads the mark would then be told that none of that rule's triggers is left, which is untrue. A gap never shrinks, so the rule cannot be taken out of it. It needs a mark for each rule, which changes the JSON.
+**Fix.** The gap's marks are right to stay away, since the edited rule's triggers were never checked. But the partitions' coverage is stored for each rule, so a story now asks that, rule by rule.
 
-**Test.** The find of this name, which is marked open.
+A design that lost was to mark the gap, and give the edited rule a gap of its own. A program that reads the mark would then be told that none of that rule's triggers is left, which is untrue, and a gap never shrinks.
+
+**Cost.** A story reads the coverage once, if its time has a closed gap for a delay.
+
+**Tests.** The find of this name, and `CoverageTest.aSilenceIsCheckedForOneRuleThoughAnotherHasGone`.

@@ -23,9 +23,9 @@
 | 12400003313, 102400003235 | A chain lacks its fork, as in seed-3800030785 | [Fixed](../../decisions/saying-why.md#two-rare-seeds) (seed-12400003313). It is another cause: the later fork is a shown event that leads to the match only by a wait which the chain leaves out |
 | seed-12400003823, 167400004629 | A true report lacks a matching event that came late | The first was the verifier's mistake. Twins have no one count of steps, so it allowed the report to settle at the first twin's step, and still owed growth until 10 s after the deadline. It now counts from the report's own time in that case. The second [is fixed](../../decisions/saying-why.md#two-rare-seeds) |
 | 167400002226 | An answer beside slow steps takes 10.2 s, as in seed-100000008863 | Open, not traced |
-| seed-7160200001662 | A chain stops at a Kafka read, 16 ms after its write, in a run with pauses of 200 s | Open. `ReadSource` answers unknown for it. Whether the position was used twice, or an old slice could not be searched, was not traced |
+| seed-7160200001662 | A chain stops at a Kafka read, 16 ms after its write, in a run with pauses of 200 s | [Fixed](archive-answer-hides-a-recent-write.md) |
 | 168200000757 | A true report is late beside a late node and an unrelated dead one. The two waits seem to add up, as in seed-150000000239 | Open, not traced further |
 | 11160700000414 | `caused by … through` beside a dead neighbour, in a run with Kafka, gives a suspect where its causes would decide it | Open, not traced |
-| 161800001132 | A true report lacks its third late match. Another match is a write that began before the trigger and was confirmed at the same clock, so the engine probably counts that as late and the verifier does not | Open, not traced further |
+| 161800001132 | A true report lacks its third late match, as it seemed | [Fixed](../rules/late-confirmation-leaves-the-window.md). The report was false |
 | 161800000772, 11160800001189 | A violation beside a lost node has a gap and no suspect, as in seed-770450 | Open, not traced |
 | 168800000942, 7160800001027, 161800001246, 178600000001, -081 and -265 | A true report is late beside an unrelated dead node, and a late node or a slow handler, as in 168200000757 | Open, not traced |
