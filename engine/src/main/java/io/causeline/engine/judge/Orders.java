@@ -320,7 +320,9 @@ final class Orders {
   /** The same for the window of the {@code then} that follows one slot of a sequence. */
   Answer followsInTime(Check check, Slot slot, int earlier, int later) {
     long micros = check.rule.thenMicros().get(check.earlier.indexOf(slot));
-    return micros == Clause.NONE ? Answer.YES : areWithin(earlier, later, true, micros, key.skewSince(0));
+    return micros == Clause.NONE
+        ? Answer.YES
+        : areWithin(earlier, later, true, micros, key.skewSince(0));
   }
 
   /** Whether the clocks show an event to be earlier than any end that may close a window. */

@@ -79,8 +79,7 @@ final class Window {
   }
 
   Answer contains(int event) {
-    Answer inside =
-        Answer.atMost(apart(event), within, desk.tolerance());
+    Answer inside = Answer.atMost(apart(event), within, desk.tolerance());
     if (possibleEnd != Run.NONE && notAfter(event, possibleEnd) != Answer.YES) {
       boolean outside = certainEnd != Run.NONE && notAfter(event, certainEnd) == Answer.NO;
       inside = inside.and(outside ? Answer.NO : Answer.MAYBE);

@@ -106,7 +106,9 @@ public final class RemoteArchive implements StoredFindings {
       LeftTriggers left,
       Map<Integer, Judged> coverage) {
     Answer(LeftTriggers left, Map<Integer, Judged> coverage) {
-      this(List.of(), null, List.of(), null, List.of(), List.of(), List.of(), Map.of(), left, coverage);
+      this(
+          List.of(), null, List.of(), null, List.of(), List.of(), List.of(), Map.of(), left,
+          coverage);
     }
 
     Answer(
@@ -114,7 +116,17 @@ public final class RemoteArchive implements StoredFindings {
         List<SetVersion> versions,
         List<String> sets,
         Map<String, String> links) {
-      this(List.of(), null, List.of(), null, catalog, versions, sets, links, LeftTriggers.UNKNOWN, Map.of());
+      this(
+          List.of(),
+          null,
+          List.of(),
+          null,
+          catalog,
+          versions,
+          sets,
+          links,
+          LeftTriggers.UNKNOWN,
+          Map.of());
     }
 
     Answer(List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {
@@ -127,7 +139,8 @@ public final class RemoteArchive implements StoredFindings {
           List.of(),
           List.of(),
           Map.of(),
-          LeftTriggers.UNKNOWN, Map.of());
+          LeftTriggers.UNKNOWN,
+          Map.of());
     }
   }
 

@@ -1,5 +1,9 @@
 package io.causeline.monitor.story;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.story.Sources;
@@ -9,14 +13,11 @@ import io.causeline.monitor.peer.Surroundings;
 import io.causeline.report.Gap;
 import io.causeline.report.Judged;
 import io.causeline.report.NodeState;
-import io.causeline.report.coverage.LateChecks;
-import java.util.Map;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.coverage.LateChecks;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
