@@ -18,7 +18,7 @@ That is 16 ns, or 1% of whole monitors. It was not traced to a commit.
 
 ## The compilers
 
-They took 160 of 1,740 ns. A log showed 1,500 compilations on each monitor in the 25 s that count. Most were of methods that run 5 to 100 times a second, and had only then reached their thresholds.
+They took 160 of 1,740 ns. At a third of the rate, a log showed over 2,000 compilations on one monitor in the 25 s that count. Most were of methods that run once for a turn, an entry or a report, and had only then reached their thresholds.
 Each [monitor of one cluster had its own options](../../experiments/options-side-by-side), at the full rate on a quiet machine of 32 cores. It is one run.
 
 | Thresholds | Both compilers, ns a message | Their seconds since the start: quick; optimising | `keys` | `linking` |
@@ -29,7 +29,7 @@ Each [monitor of one cluster had its own options](../../experiments/options-side
 | A quarter for all, with that fiftieth | 115 | 13.0; 20.9 | 433 | 383 |
 
 [We had turned low thresholds down](longer-periods.md#the-compilers), since linking was then a sixth dearer. That did not repeat. At 500,000 messages a second, linking took 490 ns with a tenth for all code, and 495 and 476 with the exceptions.
-So **all code has a tenth,** and one option replaces twelve.
+So **all code has a tenth,** and one option replaces twelve. Sharing a core with the old thresholds, the linker then took 400 and 416 ns against 404 and 407, and the key owners' turns 408 against 427.
 
 **This gains about 70 ns in a monitor's second minute, and nothing once it has run for long.** The same methods are compiled, only sooner.
 A cold start costs about the same. These are the core-seconds of monitors in one cluster on four cores, under 150,000 messages a second from the first moment, without the optimiser, which yields to all else.
@@ -63,6 +63,14 @@ These were each 3 to 6 ns in a profile, and were not timed by themselves:
 - Streams became loops where they ran for each edge, row, question or answer.
 - The median of the round trips is worked out when it changes, and a node is found in the roster with no search.
 
+With all of those, the linker gained less than the first two had by themselves. Each figure is the mean of two copies, over three rounds of one run.
+
+| Load | Before | After |
+|---|---|---|
+| Reference | 385 | 372 |
+| A hundred rules | 633 | 617 |
+| Text ids and slow hops, at 200,000 a second | 531 | 526 |
+
 ## What failed
 
 | Tried | Outcome |
@@ -74,3 +82,31 @@ These were each 3 to 6 ns in a profile, and were not timed by themselves:
 | Uncompressed references | 3% of linking, in one run. Not taken, since the heap's accounts assume small ones |
 | The JVM's usual inlining, at the full rate | The same `keys` and `linking`, and the optimiser 345 ns against 130 |
 | The parallel collector, at the full rate | The same `keys` and `linking`, and the collector 96 ns against 22 |
+| One predicate for all blindspots in place of a lambda for each, and calls through a class in place of an interface | The key owners' turns 365 and 384, against 366 and 370. The profile had shown 17 ns there |
+| Asking a key's equal questions once | Not built. Its triggers' searches look alike, but only 48 of 5,742 questions were repeats |
+
+## What stands in the way of a million
+
+**The target is missed.** The changes above add up to about 90 of 1,740 ns, and a million needs 740. They were not timed together in whole monitors for this entry.
+
+The first column is rounded from monitors with the old options, in the two runs at the full rate. The second is what five monitors took at 50,000 messages a second, divided by the full rate.
+That was one run on four cores of a crowded machine, where the same linking takes about a third longer.
+
+| Threads, ns a message | At the full rate | With a thirtieth of the load | The limit |
+|---|---|---|---|
+| Judging, and making checkpoints | 450 | 120 | 65 |
+| Linking and answers | 450 | 70 | 90 |
+| Between monitors | 250 | 95 | 95 |
+| The ledger, the API and the lookout | 160 | 150 | 0 |
+| Agents | 115 | 60 | 45 |
+| The archive | 100 | 30 | 20 |
+| The log, storing checkpoints and the collector | 80 | 30 | 55 |
+| The compilers | 160, and now about 90 | | 0 |
+
+- **About 400 ns go by the clock, and not by the message,** by that column. The five monitors wake over 3,000 times a second, each time into cold caches. Even under the light load a turn of the keys takes over a millisecond, with or without the optimiser.
+  Only fewer turns would help, and a report's delay is already 1.7 s of the 2 allowed.
+- **One flow in a thousand takes about a sixth of all time,** by our sum of its parts in a profile. In 22 s of the engine at 600,000 a second, 762 keys waited for 3,150 rounds of questions, and each round judges its key again from the top.
+  Four rounds in ten ask what follows a record, mostly for a chain. Records do not point forward, so that takes a round for each slice that it crosses.
+- **Linking and visits are instructions, spread thin.** No method has over 7% of the linker, and the visits are as flat. No option of the JVM moved either beyond the noise.
+
+With no cost by the clock and no compilers, a message would still take about 1,180 ns. So a million needs a longer delay, and also a design that does less for each record. We found none that keeps every answer.
