@@ -36,3 +36,6 @@ Leaves of 64 in place of 256 gained nothing there.
 
 **Tests.** `IdentityBagTest` has two givers and two takers with searches in vain, and checks that what has left is not kept alive. `IdentityTableTest` compares the table with a map, and `RootTasksTest` futures and other tasks in two pools with a count.
 `HeapIT`'s `longQueue` and `clearedUnseen` are unchanged.
+
+The three catch 10 of 11 faults that we put in on purpose, one of them by never ending. The eleventh was none: a search that found the line empty looked at the front again, which can change nothing, and that look is gone.
+`lab/finds/run close-1 close-1b close-2 wary-7 admitted-12` pass. Five cases of `OrderIT` fail if a run that skips the table of pasts is always taken for a root's. No fault was put in the quick end of a task that left no past.

@@ -62,3 +62,4 @@ It catches all 21 faults that we put in on purpose. At first it missed three: it
 
 Every JVM of the agent's suites runs with `causeline.test.check-standstills`, under which each use of a standstill also looks at the frame, and a hook fails if they differ.
 All classes of 24 jars of the woven libraries passed the JVM's verifier, but for 78 whose dependencies were missing.
+`agent/releases 'reactor|joins|coroutines'` and `lab/finds/run join-loses-its-first-source pipeline-with-no-join-is-unchecked` pass.

@@ -100,7 +100,6 @@ final class IdentityBag {
   }
 
   /** Removes the object once. False if it is not there. */
-  @SuppressWarnings("ReferenceEquality") // Each change makes a new front.
   boolean remove(Object value) {
     while (true) {
       Front before = requireNonNull(front.get());
@@ -119,9 +118,7 @@ final class IdentityBag {
           return true;
         }
       } else if (first == null) {
-        if (front.get() == before) {
-          return false;
-        }
+        return false;
       } else {
         moveToTree(before, value);
       }
