@@ -9,6 +9,7 @@ import io.causeline.monitor.peer.Peers;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,7 +54,11 @@ public final class Silence {
   /** When each node last had the overload for an excuse, on the monotonic clock. */
   private final Map<Integer, Long> excusedAt = new HashMap<>();
 
+  /** The nodes that have been heard again since this monitor could not listen. */
+  private final Set<Integer> returned = new HashSet<>();
+
   private long deafUntil;
+  private long graceEndsAt = GRACE_MICROS;
   private int lastStandIn;
 
   /** When checking last did not wait for a few nodes alone, in cluster time. */
@@ -81,6 +86,8 @@ public final class Silence {
   /** Says that no node can be blamed for the time up to now, on the monotonic clock. */
   public void couldNotListen(long monotonic) {
     deafUntil = monotonic;
+    graceEndsAt = monotonic + GRACE_MICROS;
+    returned.clear();
   }
 
   /**
@@ -93,7 +100,11 @@ public final class Silence {
 
   /** Call it only while this monitor leads. {@code now} is cluster time. */
   public void judge(View view, long now, long monotonic) {
-    boolean mayBlame = monotonic - deafUntil > GRACE_MICROS && peers.inTouchFor(GRACE_MICROS);
+    // Cold monitors take in a fleet a few nodes at a time, so the rest may still be waiting.
+    if (monotonic <= graceEndsAt && noteReturns(view)) {
+      graceEndsAt = Math.max(graceEndsAt, monotonic + BACK_MICROS);
+    }
+    boolean mayBlame = monotonic > graceEndsAt && peers.inTouchFor(GRACE_MICROS);
     long checked = view.overallCheckedThrough();
     boolean afterOutage =
         now - checked > FAR_BEHIND_MICROS || monotonic - deafUntil < Timing.OVERDUE;
@@ -110,6 +121,18 @@ public final class Silence {
         judge(node, view, isToBlame, afterOutage, now);
       }
     }
+  }
+
+  /** Whether a node has just been heard for the first time since the outage. */
+  private boolean noteReturns(View view) {
+    boolean any = false;
+    for (NodeState node : view.roster()) {
+      Advance before = advances.get(node.id());
+      if (before != null && marks.of(node.id()).watermark() > before.watermark()) {
+        any |= returned.add(node.id());
+      }
+    }
+    return any;
   }
 
   /** Whether most nodes are up to date, and checking has come as far as another has sent. */

@@ -9,6 +9,8 @@ import io.causeline.ledger.migration.OldGaps;
 import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.peer.FiveMonitors;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.Peers;
+import io.causeline.report.NodeState;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
@@ -84,6 +86,32 @@ class SilenceTest {
     assertThat(store.view().roster())
         .singleElement()
         .matches(it -> it.status() == Status.SILENT && it.since() == heard);
+  }
+
+  @Test
+  void afterAnOutageNoNodeIsBlamedUntilTheOthersHaveStoppedReturning() {
+    FiveMonitors monitors = new FiveMonitors();
+    NodeMarks marks = new NodeMarks();
+    Peers peers = monitors.surroundings().peers();
+    Silence silence = new Silence(ledger, marks, peers, node -> null, node -> true, none -> {});
+    for (int node = 0; node < 8; node++) {
+      store.registerNode("run-" + node, "dock-" + node, 0, 0, now);
+    }
+    List<Integer> nodes = store.view().roster().stream().map(NodeState::id).toList();
+    now += 20 * SECOND;
+    long outageEnd = now;
+    silence.couldNotListen(now);
+
+    // One more returns each second, but for the last.
+    for (; now < outageEnd + 11 * SECOND; now += SECOND / 10) {
+      nodes.stream()
+          .limit(Math.min(8, (now - outageEnd) / SECOND))
+          .forEach(node -> marks.merge(new NodeMarks.Mark(node, 1, now, false, 0)));
+      monitors.pass(SECOND / 10);
+      silence.judge(store.view(), now, now);
+      assertThat(store.view().roster().subList(0, 8)).allMatch(it -> it.status() == Status.LIVE);
+    }
+    assertThat(store.view().roster().get(8).status()).isEqualTo(Status.SILENT);
   }
 
   @Test
