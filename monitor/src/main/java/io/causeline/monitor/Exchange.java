@@ -103,7 +103,7 @@ public final class Exchange {
             stages.intake::flagTimeBeforeJoining);
     unknownClasses = new UnknownClasses(around.ledger(), stages.marks, machine.compilerThread());
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
-    unreadJoins = new UnreadJoins(around.ledger());
+    unreadJoins = new UnreadJoins(around.ledger(), stages.marks);
     ruleReaches = new RuleReaches(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
     around.ledger().askBeforeOneLeaves(stages.old::canSpare);

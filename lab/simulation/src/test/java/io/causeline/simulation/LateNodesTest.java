@@ -154,6 +154,35 @@ class LateNodesTest {
   }
 
   @Test
+  void aNodeThatJoinsDuringABacklogKeepsNoGapForThat() {
+    world.monitors.forEach(it -> it.microsPerSlice = 900 * MILLI);
+    pass(10 * SECOND);
+    world.addAgent();
+    pass(20 * SECOND);
+
+    assertThat(world.ledger.gaps.values()).map(Gap::cause).containsOnly(Cause.BEHIND);
+  }
+
+  @Test
+  @ExpectedToFail(value = "edit-in-a-backlog", withExceptions = AssertionError.class)
+  void norDoesARuleThatIsEditedDuringOne() {
+    world.ledger.applyRules(1);
+    pass(5 * SECOND);
+    world.monitors.forEach(it -> it.keysStandStill = true);
+    pass(2 * SECOND);
+    long unread = world.timeline.now();
+    pass(8 * SECOND);
+    world.ledger.applyRules(2);
+    pass(SECOND);
+    world.monitors.forEach(it -> it.keysStandStill = false);
+    pass(15 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .filteredOn(gap -> gap.cause() != Cause.BEHIND)
+        .noneMatch(gap -> Oracle.spans(gap, unread));
+  }
+
+  @Test
   void theWaitEndsOnceTheNodeIsDeclaredGone() {
     world.agents.get(0).kill();
     pass(5_500 * MILLI);

@@ -6,6 +6,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import java.util.List;
@@ -16,16 +17,19 @@ import java.util.stream.Collectors;
 
 /**
  * Flags the time for which a node may have run before it joined, if checking is so late that it
- * cannot say so itself in time. The overdue gap does not reach that far back.
+ * cannot say so itself in time. The overdue gap does not reach that far back. A node with a confirmed
+ * batch needs none of this: the intake has read what it missed, and has stored that gap.
  */
 public final class UnreadJoins {
   /** Waiting for a node does not make checking this late. */
   private static final long LATE_MICROS = Timing.PROMISE - Timing.QUICK_RETRY;
 
   private final Ledger ledger;
+  private final NodeMarks marks;
   private Set<Integer> flagged = Set.of();
 
-  public UnreadJoins(Ledger ledger) {
+  public UnreadJoins(Ledger ledger, NodeMarks marks) {
+    this.marks = marks;
     this.ledger = ledger;
   }
 
@@ -38,6 +42,7 @@ public final class UnreadJoins {
     List<NodeState> unread =
         view.roster().stream()
             .filter(node -> Joins.mayBeUnread(node, readThrough))
+            .filter(node -> marks.of(node.id()).watermark() == 0)
             .filter(node -> node.begunAt() < view.toldThrough())
             .toList();
     List<Gap> gaps =
