@@ -46,4 +46,4 @@ The simulation also has `FULL_LOG` and `TAKEOVER_BEHIND`.
 - Nothing keeps the monitors' cursors together. Slices are linked oldest first, and cells are kept for 30 s as far as the heap allows. A monitor that judges much more slowly than the rest for longer than that has slices linked twice.
 - Behind the present, more questions are about slices that are no longer decoded. In one profile of a throttled burst, answering rose from 1% of the processor time to 5%.
 - A rule that is edited during a backlog keeps a gap for what its old clauses had yet to check.
-- A node that joins during a backlog gets a gap for the time before it joined, since its first batch has not been read.
+- A node that joins during a backlog gets a gap for the time before it joined, since its first batch has not been read. [That has ended](../bugs/gaps/join-in-a-backlog-keeps-a-gap.md).

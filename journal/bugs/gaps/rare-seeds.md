@@ -17,9 +17,10 @@
 | seed-166012000057, 166015000723 | A late pass makes a suspect of a trigger whose handler still runs. It is never stored, by our reading because no loss is to blame yet and its time is covered. When the outcome proves lost, it counts as shown | [Fixed](missing-suspects.md), and 166015000847 with them |
 | seed-166010000833 | A late pass replaced a race's suspect by one with guessed values | [Fixed](seed-166010000833-suspect-replaced.md) |
 | seed-196100000184 | A race's trigger has two sets of values that a loss leaves in doubt, and one is true. A pair has one id, so it gets one suspect, here with the other set | Fixed. The suspect leaves out the values in which the sets differ, and the verifier accepts that for the suspect of a race with a sequence. A second id would have changed the ids of reports |
-| seed-770450, seed-150010059722 | A violation on a node that was cut off has a gap and no suspect. In the first, the only node is removed within its first slice. In the second, the node is silent for 400 s | Open, not traced further |
+| seed-770450, 3400005416, 29000318 | A violation on a removed node has a gap and no suspect. The test declared the node gone, and then handed its further batches to the monitors, and counted them as arrived. A real intake refuses those | The test was wrong. It now declares a node gone only once its batches are in, and owes the same suspects. The first guess was that `LateChecking.mayStillCome` overlooks a gone node's last second, but changing that mended only one of the three |
+| seed-150010059722 | The same, but the node is silent for 400 s, and its records then come | Open. They are not checked late. By reading, the test's log has dropped that time by then |
 | seed-150010040817 | The same | It passes now, and the build runs it. We did not find out which change did that |
-| 3400005416, 166400005341, 29000318 | A violation beside a removed node has a gap and no suspect, as in seed-770450 | Open, not traced |
+| 166400005341 | A sequence beside a killed container has a gap for a lost outcome, and no suspect | Open, not traced |
 | 12400003313, 102400003235 | A chain lacks its fork, as in seed-3800030785 | [Fixed](../../decisions/saying-why.md#two-rare-seeds) (seed-12400003313). It is another cause: the later fork is a shown event that leads to the match only by a wait which the chain leaves out |
 | seed-12400003823, 167400004629 | A true report lacks a matching event that came late | The first was the verifier's mistake. Twins have no one count of steps, so it allowed the report to settle at the first twin's step, and still owed growth until 10 s after the deadline. It now counts from the report's own time in that case. The second [is fixed](../../decisions/saying-why.md#two-rare-seeds) |
 | 167400002226 | An answer beside slow steps takes 10.2 s, as in seed-100000008863 | Open, not traced |
@@ -27,5 +28,5 @@
 | 168200000757 | A true report is late beside a late node and an unrelated dead one. The two waits seem to add up, as in seed-150000000239 | Open, not traced further |
 | 11160700000414 | `caused by … through` beside a dead neighbour, in a run with Kafka, gives a suspect where its causes would decide it | Open, not traced |
 | 161800001132 | A true report lacks its third late match, as it seemed | [Fixed](../rules/late-confirmation-leaves-the-window.md). The report was false |
-| 161800000772, 11160800001189 | A violation beside a lost node has a gap and no suspect, as in seed-770450 | Open, not traced |
+| 161800000772, 11160800001189 | A violation beside a lost node has a gap and no suspect | Open, not traced |
 | 168800000942, 7160800001027, 161800001246, 178600000001, -081 and -265 | A true report is late beside an unrelated dead node, and a late node or a slow handler, as in 168200000757 | Open, not traced |

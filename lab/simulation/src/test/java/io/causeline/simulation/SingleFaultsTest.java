@@ -173,6 +173,8 @@ class SingleFaultsTest {
     faults.burst(30 * SECOND);
     pass(8 * SECOND);
     SimAgent joiner = world.addAgent();
+    // Its first batch would show that it needs no gap at all.
+    joiner.holdBatchesFor(15 * SECOND);
     pass(15 * SECOND);
 
     assertThat(world.ledger.gaps.values())
