@@ -292,7 +292,9 @@ final class Monitors {
     }
   }
 
-  /** A monitor takes no batch of a node that is gone, so those that arrive must come before that. */
+  /**
+   * A monitor takes no batch of a node that is gone, so those that arrive must come before that.
+   */
   private boolean hasAllOf(int node) {
     return agents.arrivals.stream()
         .filter(arrival -> arrival.node() == node)

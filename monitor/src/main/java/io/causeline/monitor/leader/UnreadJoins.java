@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 
 /**
  * Flags the time for which a node may have run before it joined, if checking is so late that it
- * cannot say so itself in time. The overdue gap does not reach that far back. A node with a confirmed
- * batch needs none of this: the intake has read what it missed, and has stored that gap.
+ * cannot say so itself in time. The overdue gap does not reach that far back. A node with a
+ * confirmed batch needs none of this: the intake has read what it missed, and has stored that gap.
  */
 public final class UnreadJoins {
   /** Waiting for a node does not make checking this late. */
