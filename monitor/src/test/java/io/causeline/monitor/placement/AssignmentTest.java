@@ -55,7 +55,7 @@ class AssignmentTest {
   @ValueSource(ints = {6, 7, 8, 10, 12})
   void anyTwoOfMoreLeaveNoneFarMoreThanItsShare(int size) {
     List<String> members = members(size);
-    long share = (Keys.PARTITIONS + size - 3) / (size - 2);
+    long share = (Keys.PARTITIONS + size - 3L) / (size - 2);
     for (String one : members) {
       for (String other : members.subList(0, members.indexOf(one))) {
         List<String> live = new ArrayList<>(members);
