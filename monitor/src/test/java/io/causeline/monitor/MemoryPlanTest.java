@@ -16,6 +16,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryPlanTest {
   private static final long GB = 1 << 30;
@@ -60,6 +61,19 @@ class MemoryPlanTest {
 
       assertThat(pool.held()).isBetween((megabytes << 20) / 3, (megabytes - 96) << 20);
     }
+  }
+
+  /** Those frames may take a quarter of the heap, of which the pool knows nothing. */
+  @Test
+  @ExpectedToFail(value = "frames-outside-the-pool", withExceptions = AssertionError.class)
+  void soCanTheyBesideTheFramesForASlowPeer() {
+    MemoryPlan plan = new MemoryPlan(GB, 64 * GB);
+    HeapPool pool = plan.newPool();
+    for (Use use : Use.values()) {
+      fill(pool.share(use, limit(use, plan)), use, plan, pool);
+    }
+
+    assertThat(pool.held() + GB / 4).isLessThan(GB);
   }
 
   private static void fill(HeapPool.Share share, Use use, MemoryPlan plan, HeapPool pool) {
