@@ -76,7 +76,7 @@ A limit remains because a loss also makes suspects of correct flows. Half a flee
 
 The command read every key and every suspect's chain, only to count them. After 20,000 keys or 200 suspects it now asks for gaps in brief, which reads neither, and says "at least".
 A stored count would have needed a new format, and could not tell the keys that two parts share. With 3.2 million keys and 10,000 suspects it took 2.5 and 3.7 s in place of 9.8 to 15.4, on a crowded machine.
-`gaps --json`, `gaps ID` and the page still read them all.
+`gaps --json`, `gaps ID` and the page still read them all. `ManyKeysApiTest`, which is expected to fail, shows it for the page: serving 100,000 keys that it does not show allocates 19 MB, and a brief list 0.3.
 
 ## On five monitors
 

@@ -12,5 +12,5 @@
 | noted-54 | One clock error holds `checkedThrough` back | No broken promise, by the code. The margin is at most 1 s, which `Timing` allows for. A trigger that looks back over that moment waits as long, so a smaller margin would vouch for it too soon |
 | noted-51, noted-53 | A muted group delays an alert, and a story pauses under overload | The manual promises just that |
 | noted-49 | Late answers on starved machines | Open. Five monitors that ran for a twentieth of 40 s had a `checkedThrough` that was 43 s old, against 1 s. Even a gap needs a majority that runs. No fix was tried |
-| noted-50 | Late answers in an upgrade | Open. With two monitors upgraded and the third stopped for 15 s, it was 17 s old, against 0 s within one release. Monitors of two formats would have to work together. No fix was tried |
+| noted-50 | Late answers in an upgrade | Open. With two monitors upgraded and the third stopped for 15 s, it was 17 s old, against 0 s within one release. Monitors of two formats would have to work together, since neither two are a majority. One fix was tried in the simulation: a monitor shows the overdue gap with no majority. With three down for 15 s, the longest wait fell from 15.4 to 8.4 s. But two that were only cut off then put a gap over time that the other three had shown as healthy, and an upgraded pair cannot tell the two cases apart |
 | noted-52 | A reader of `changes` falls behind in a flood | Not tried. The manual says to use `stream`, which proves only its first page current |

@@ -8,4 +8,6 @@
 
 **The fix** is in [A trigger in a long mailbox sleeps](../../decisions/sleeping-triggers.md). It changes no format, and gives up no verdict.
 
+**Repeated** three times, with five monitors on three cores: each run reported all 220 late bookings, and none of the other rule's 300 or 301 reports was late. The script has no seed.
+
 **Tests.** `LongMailboxTest`, whose cases on visits, listing and seeks fail without it, and `lab/finds/run long-mailbox-stalls-checking`.

@@ -13,4 +13,4 @@ A flag for each slice would have been shorter. But a small round of the exchange
 
 **Cost.** Up to 1 KB in each message of cells, and the peers' protocol 16.
 
-**Tests.** `LongMailboxTest.norIsOneUnderAWindowOfTime`, which was expected to fail, and `IdRangesTest`.
+**Tests.** `LongMailboxTest.norIsOneUnderAWindowOfTime`, which was expected to fail, and `IdRangesTest`. `OldAckTest` passed with the seek switched off altogether, so `UntoldReceiveTest` was added, which does not.

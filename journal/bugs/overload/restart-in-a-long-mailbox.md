@@ -17,4 +17,14 @@ The supervisor may truly have heard of some of them, so each is searched by itse
 
 **No fix was tried.** The one signal's past could be fetched once and shared by all sleepers, and news could then go on without it. Questions belong to one key today, so that is a change of design.
 
+These were thought through, and not built:
+
+| Option | Why not |
+|---|---|
+| A count goes back only to the last step that is known not to follow the trigger | Each trigger would still read each of the actor's steps once, which is the square of the mailbox |
+| A feed passes through the supervisor's step | That step follows the supervisor's last one, which is of the previous restart, and so newer than the triggers |
+| The recorder keeps a signal out of the news, unless the supervisor has an event of its own | It changes what a batch's news means, and does nothing for other messages that overtake |
+
+Its searches now take only [their rule's share](../../decisions/each-rules-share.md).
+
 **Test.** `lab/finds/run restart-in-a-long-mailbox`, which is expected to fail.

@@ -13,5 +13,5 @@ For the same reason, a monitor that had stalled for a second looked slow beside 
 
 **Figures** are with [burst-goodput](burst-goodput.md).
 
-**Tests.** `StaffingTest.overloadedMonitorsWaitForASilentOneAsLongAsTheyWereBehind`, `OwnShareTest.othersThatCannotKeepPace...`, and `STARVED` in `SimulationTest`.
+**Tests.** `StaffingTest.overloadedMonitorsWaitForASilentOneAsLongAsTheyWereBehind`, `OwnShareTest.othersThatCannotKeepPace...`, and `STARVED` in `SimulationTest`, which fails 2 of 9 seeds without the fix and passed 30 with it.
 The scenario's long stalls begin after 5 s. In its first form one came before there was any backlog, and nothing tells that from a death.
