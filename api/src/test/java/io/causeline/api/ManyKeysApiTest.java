@@ -28,7 +28,8 @@ class ManyKeysApiTest {
       bytesToServe(gaps + "keys=false");
       bytesToServe(gaps + "brief=true");
 
-      assertThat(bytesToServe(gaps + "keys=false")).isLessThan(2 * bytesToServe(gaps + "brief=true"));
+      assertThat(bytesToServe(gaps + "keys=false"))
+          .isLessThan(2 * bytesToServe(gaps + "brief=true"));
     }
   }
 

@@ -26,7 +26,8 @@ class UntoldReceiveTest {
     config.searchMicros = 30_000_000;
     Scene scene = new Scene(config, Freight.PAID);
     scene.pass(ofSeconds(1));
-    List<Entity> docks = IntStream.range(0, acks).mapToObj(it -> scene.east.start("Dock", it)).toList();
+    List<Entity> docks =
+        IntStream.range(0, acks).mapToObj(it -> scene.east.start("Dock", it)).toList();
     List<Sent> sent =
         IntStream.range(0, acks)
             .mapToObj(it -> scene.west.start("Payment", it).wakes().sends(new Ack(it)))
