@@ -27,7 +27,7 @@ So a difference between two rows is a hint at most. No run had a silent node. No
 | | 6 | 7203 | 110% | 53 s | |
 | With other work on the linker and the compiler | 1.25 | 7204 | 64% | 19 s | Monitors 10 s apart |
 | | 2.5 | 7205 | 74% | 47 s | |
-| And all lower their priority together, which is not kept | 1.25 | 7206 | 113% | 2 s | Never over 2 s behind, so it shows nothing |
+| And all lower their priority together, which is not kept | 1.25 | 7206 | 113% | 2 s | It hardly fell behind, so it shows nothing |
 
 **What stands in the way.** These are shares of all five monitors' samples, in the middle of a backlog at 1.25 times:
 
