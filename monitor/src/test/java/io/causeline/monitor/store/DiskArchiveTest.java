@@ -9,10 +9,13 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskArchiveTest {
   @TempDir Path folder;
@@ -65,6 +68,22 @@ class DiskArchiveTest {
     assertThat(volume).as("after two brief shortages").exists();
     want(free + size / 2, 10);
     assertThat(volume).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail(value = "closed-archives-drop-both-copies", withExceptions = AssertionError.class)
+  void twoThatAreNotOpenLeaveOneCopyBetweenThem(@TempDir Path other) throws IOException {
+    List<Path> copies =
+        Stream.of(folder, other).map(it -> it.resolve("f000000000000007-0.slices")).toList();
+    for (Path volume : copies) {
+      try (var file = new RandomAccessFile(volume.toFile(), "rw")) {
+        file.setLength(1L << 40);
+      }
+    }
+    want(folder.toFile().getUsableSpace() + (1L << 39), 60);
+    DiskArchive.trim(other, claim);
+
+    assertThat(copies).anyMatch(Files::exists);
   }
 
   @Test
