@@ -127,7 +127,8 @@ class FaultyCluster(Cluster):
             code, page = self.call(monitor, f"{path}?limit=500&after={after}{query}", timeout=20)
             if code != 200:
                 return None
-            items += page["changes"]
+            # A notice's gap comes again in its turn.
+            items += [it for it in page["changes"] if not it.get("gap", {}).get("notice")]
             after = page["next"]
             if not page["more"]:
                 return items
