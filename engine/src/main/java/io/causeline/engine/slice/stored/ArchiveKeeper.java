@@ -259,12 +259,6 @@ public final class ArchiveKeeper {
       return false;
     }
     sendToBackups();
-    if (opened != null) {
-      runUrgentTasks(opened);
-      if (sparesMayWait() && !unstored.bringOwnForward()) {
-        return false;
-      }
-    }
     Map.Entry<Ticket, Asked> question;
     int slices;
     synchronized (this) {
@@ -277,31 +271,9 @@ public final class ArchiveKeeper {
     opened = null;
     try {
       open = open != null ? open : open();
-      open.room.lend(lentBytes, config.archiveBytes);
-      // Slices that find no room wait for it, as far as the queue holds them.
-      for (boolean writes = true; open.room.make(now) && writes && slices > 0; slices--) {
-        sendToBackups();
-        runUrgentTasks(open);
-        if (question == null && sparesMayWait() && !unstored.bringOwnForward()) {
-          opened = open;
-          return false;
-        }
-        writes = storeNext(open);
+      if (storeSome(open, slices)) {
+        maintain(open, known);
       }
-      for (var message = repairs.poll(); message != null; message = repairs.poll()) {
-        open.repair.take(message.getKey(), message.getValue());
-      }
-      open.archive.dropBefore(Slices.of(now - config.archiveMicros));
-      if (config.slicesMove) {
-        open.damageSearch.tick(known);
-      }
-      open.repair.tick(known);
-      hasItsShare = open.repair.hasItsShare() || known.roster().isEmpty();
-      bytes = open.archive.bytes();
-      turnover = open.archive.turnover();
-      index.hold(open.archive.heapBytes());
-      firstSlice = open.archive.firstSlice();
-      isStopped = !open.room.keepsNewSlices();
     } catch (IOException failure) {
       isStopped = true;
       noteFailure(open, failure);
@@ -316,6 +288,38 @@ public final class ArchiveKeeper {
     return question != null || !tasks.isEmpty();
   }
 
+  /** Returns false if spare copies are left to wait. */
+  private boolean storeSome(Opened open, int slices) throws IOException {
+    open.room.lend(lentBytes, config.archiveBytes);
+    // Slices that find no room wait for it, as far as the queue holds them.
+    for (boolean writes = true; open.room.make(now) && writes && slices > 0; slices--) {
+      sendToBackups();
+      runUrgentTasks(open);
+      if (sparesMayWait() && !unstored.bringOwnForward()) {
+        return false;
+      }
+      writes = storeNext(open);
+    }
+    return true;
+  }
+
+  private void maintain(Opened open, Situation known) throws IOException {
+    for (var message = repairs.poll(); message != null; message = repairs.poll()) {
+      open.repair.take(message.getKey(), message.getValue());
+    }
+    open.archive.dropBefore(Slices.of(now - config.archiveMicros));
+    if (config.slicesMove) {
+      open.damageSearch.tick(known);
+    }
+    open.repair.tick(known);
+    hasItsShare = open.repair.hasItsShare() || known.roster().isEmpty();
+    bytes = open.archive.bytes();
+    turnover = open.archive.turnover();
+    index.hold(open.archive.heapBytes());
+    firstSlice = open.archive.firstSlice();
+    isStopped = !open.room.keepsNewSlices();
+  }
+
   private void runUrgentTasks(@Nullable Opened open) {
     for (int left = urgentTasks.size(); left > 0; left--) {
       urgentTasks.remove().accept(open == null ? null : open.archive);
@@ -325,7 +329,9 @@ public final class ArchiveKeeper {
   /**
    * In a burst that makes checking late, the processor and the disk are left to that. No search
    * needs these slices yet, and the log has their pieces. Counting copies waits with them. The
-   * owner's copy never waits, or restarts alone could lose a slice.
+   * owner's copy never waits, or restarts alone could lose a slice. After the burst, the same rule
+   * stops them whenever their writes make the ledger late. See
+   * journal/decisions/the-burst-and-the-disk.md.
    */
   private synchronized boolean sparesMayWait() {
     Situation known = situation;
@@ -335,9 +341,9 @@ public final class ArchiveKeeper {
         && oldest != null
         && oldest.slice().records() >= config.recordsOfABurst
         && now - Collections.min(known.checkedThrough()) > Timing.GIVING_WAY
-        && now - Slices.firstMicro(oldest.slice().head().slice()) < searchedMicros / 3
-        && unstored.heapBytes() < config.sliceBytes / 16
-        && questions.isEmpty()
+        && now - Slices.firstMicro(oldest.slice().head().slice()) < searchedMicros * 2 / 3
+        && unstored.heapBytes() < config.sliceBytes / 10
+        && questions.values().stream().allMatch(asked -> asked.searched == null)
         && tasks.isEmpty();
   }
 

@@ -106,6 +106,7 @@ final class ArchiveCluster implements Owners {
     final String name;
     final Disk disk;
     final ArchiveKeeper old;
+    int answers;
 
     Monitor(String name, Disk disk) {
       this.name = name;
@@ -127,7 +128,9 @@ final class ArchiveCluster implements Owners {
     }
 
     @Override
-    public void toKeyOwner(String monitor, byte[] message) {}
+    public void toKeyOwner(String monitor, byte[] message) {
+      answers++;
+    }
   }
 
   ArchiveCluster(int monitors, int copies, long archiveBytes) {

@@ -1,5 +1,10 @@
 package io.causeline.engine.slice.stored;
 
+import io.causeline.engine.protocol.Holdings;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.engine.protocol.Question;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import static io.causeline.engine.slice.stored.ArchiveCluster.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -267,6 +272,35 @@ class ArchiveCopiesTest {
     cluster.pass(1);
 
     assertThat(cluster.copies(FIRST, FIRST)).doesNotContain(0);
+  }
+
+  @Test
+  void whileCheckingIsLateSpareCopiesWaitForAMinuteUnlessAQuestionNeedsThem() {
+    var cluster = new ArchiveCluster(3, 3, ROOMY);
+    cluster.config.timeIsReal = true;
+    cluster.config.recordsOfABurst = 0;
+    cluster.lagMicros = 5_000_000;
+    cluster.pass(60);
+
+    ask(cluster, false);
+    assertThat(cluster.get(1).answers).isOne();
+    assertThat(cluster.get(1).disk.bytes()).isZero();
+
+    ask(cluster, true);
+    assertThat(cluster.get(1).answers).isEqualTo(2);
+    assertThat(cluster.get(1).disk.bytes()).isPositive();
+  }
+
+  private static void ask(ArchiveCluster cluster, boolean ofSpares) {
+    long[] slices = {FIRST, cluster.present};
+    var out = new ByteWriter().varint(1);
+    new Question(Question.Kind.INCARNATIONS, Walk.OWN, slices, new long[] {7}, 0, 0, 0).write(out);
+    out.int8(ofSpares ? 1 : 0);
+    if (ofSpares) {
+      new Holdings().write(out);
+    }
+    cluster.get(1).old.ask("m0", new ByteReader(out.toArray()), Slices.lastMicro(cluster.present));
+    cluster.get(1).old.tick();
   }
 
   @Test
