@@ -20,6 +20,7 @@ The touch is a compare-and-set of 0 with 0, which changes nothing whatever else 
 
 About 85 bytes of heap stayed for each message, so a tenfold burst of 30 s needs about 30 kB for each message a second. The log's memory and the state get a sixteenth of that each.
 That left out the young generation and garbage, so it was later raised to 45 kB, and its limit from 80% of the heap to all of it. The figures below are from before.
+It is now 75 kB, for the shares of two monitors that die in the burst, and the log's memory gets a quarter: see [ten machines](the-burst-on-ten-machines.md).
 The file for indexes is not grown ahead: it would take disk space, and most monitors never use it.
 
 ## What it gained
