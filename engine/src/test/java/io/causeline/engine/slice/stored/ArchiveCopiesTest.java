@@ -1,17 +1,17 @@
 package io.causeline.engine.slice.stored;
 
-import io.causeline.engine.protocol.Holdings;
-import io.causeline.engine.protocol.Walk;
-import io.causeline.engine.protocol.Question;
-import io.causeline.wire.ByteReader;
-import io.causeline.wire.ByteWriter;
 import static io.causeline.engine.slice.stored.ArchiveCluster.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.archive.SliceKeys;
 import io.causeline.engine.archive.Stored;
+import io.causeline.engine.protocol.Holdings;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.slice.link.Unstored;
 import io.causeline.engine.slice.stored.ArchiveCluster.Disk;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
