@@ -414,12 +414,13 @@ final class Simulation {
   private void checkDrained() {
     // A recent checkedThrough may stand on the overdue gap alone.
     assertThat(lag()).as("the backlog that is left").isLessThan(CAUGHT_UP);
-    if (scenario == Scenario.BACKLOG) {
-      // Late checking gets only spare time, of which these have next to none.
-      world.monitors.forEach(it -> it.microsPerLinkedMessage = 0);
-      pass(PROMISE);
+    // Late checking gets only spare time, and a node's silence may have ended a wait just now.
+    world.monitors.forEach(it -> it.microsPerLinkedMessage = 0);
+    long deadline = timeline.now() + PROMISE;
+    while (world.monitors.stream().anyMatch(SimMonitor::isCheckingLate)) {
+      assertThat(timeline.now()).as("the end of late checking").isLessThan(deadline);
+      pass(Slices.MICROS);
     }
-    assertThat(world.monitors).as("late checking").noneMatch(SimMonitor::isCheckingLate);
   }
 
   private boolean allHoldTheirShare() {
