@@ -45,6 +45,7 @@ A use reports what it holds when it asks for room: once for a turn, a slice or a
 A monitor warns the others of work that takes 30% of the heap, and two warnings give it up. A very large slice may rightly take that much, so two kills in it cost a gap (blame-heavy).
 Up to the kills such a run was the same as a deadly one. Now it differs: the linker has reserved that heap, and only work that takes more than the reservation is warned of.
 A key's budgets stay under the threshold anyway. A story reserves nothing, so the flaw remains for stories, where it costs an hour's refusal and no verdict.
+`LookoutTest.norDuringALargeOne` is expected to fail. One run of `blame-3` with kills in place of its signals did not show the flaw: no two monitors warned of its story.
 
 ## Tests
 

@@ -8,7 +8,6 @@ A dock gets manifests, and its story is told. While it is told again, two monito
 get SIGTERM. Their files `runaways` tell the script when. Once all five run again, the story must be
 told.
 
-With the argument `killed` they get SIGKILL, and so cannot say that the story is not to blame.
 CONTROL=1 stops the two just after the story.
 """
 
@@ -20,8 +19,6 @@ from concurrent.futures import ThreadPoolExecutor
 sys.dont_write_bytecode = True
 from blamed import MANIFESTS, Watched
 from pressed import CONTROL, give_up, say
-
-STOP = signal.SIGKILL if sys.argv[1:] == ["killed"] else signal.SIGTERM
 
 
 def is_told(run):
@@ -42,7 +39,7 @@ def restart_two_during_a_story(run, unwarned=()):
         if CONTROL:
             story.result()
         for monitor in sorted(busy)[:2]:
-            run.signal(monitor, STOP)
+            run.signal(monitor, signal.SIGTERM)
     time.sleep(10)
     run.start_again()
     return True
