@@ -42,7 +42,8 @@ class LookoutTest implements WarningStore {
       var killed = new Lookout(around, new Runaways(around, this));
       killed.hand().begin(WorkGuard.Kind.TELLING, 7, Slices.of(around.clock().now()));
       for (long taken : new long[] {0, megabytes << 20}) {
-        killed.look(new Gauges(1L << 30, () -> (1L << 30) - taken, reserved, any -> taken, any -> 0));
+        killed.look(
+            new Gauges(1L << 30, () -> (1L << 30) - taken, reserved, any -> taken, any -> 0));
       }
     }
     return new Runaways(around, this).monitorsToRisk(7);
