@@ -27,6 +27,7 @@ import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A query reads an event before the journal confirms it. All that follows the read is then after
@@ -155,6 +156,17 @@ class EarlyReadTest {
           when RELEASE must not be caused by ACK within 200ms                | 1
           when ACK must not be followed by RELEASE within 200ms              | 1
           when ACK must not cause RELEASE within 200ms                       | 1
+          when ACK must not be concurrent with RELEASE within 200ms          | 0
+          when RELEASE must not be concurrent with ACK within 5s             | 0
+          when RELEASE must be preceded by ACK unless Dock sends Confirm(shipment: s) between within 200ms | 0
+          when RELEASE must be preceded by ACK through Dock(s) within 200ms  | 0
+          when ACK then RELEASE within 200ms must be followed by Dock sends Confirm(shipment: s) within 1s | 1
+          history from ACK when RELEASE must be preceded by ACK              | 0
+          history from ACK until RELEASE when ACK must be followed by RELEASE | 0
+          history from ACK until RELEASE when ACK must not be followed by RELEASE | 1
+          never RELEASE then ACK within 5s                                   | 0
+          when RELEASE must be followed by ACK within 5s                     | 1
+          when ACK must be preceded by RELEASE within 5s                     | 1
           never ACK then RELEASE within 200ms                                | 1
           """)
   void aLateConfirmationPutsNoReadOutsideTheWindow(String rule, int reports) throws RuleException {
@@ -178,6 +190,13 @@ class EarlyReadTest {
       assertThat(scene.reports()).as("busy: %s", keyIsBusy).hasSize(reports);
       assertThat(scene.reports().toString()).doesNotContain("outside the window");
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "history-begins-after-its-read", withExceptions = AssertionError.class)
+  void aTriggerAwaitsTheWriteThatOnlyBeginsItsHistory() throws RuleException {
+    aLateConfirmationPutsNoReadOutsideTheWindow(
+        "history from ACK when RELEASE must be preceded by Dock sends Confirm(shipment: s)", 1);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
@@ -15,7 +16,9 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -27,6 +30,7 @@ class StoredSuspectsTest {
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final StoredSuspects suspects = new StoredSuspects(ledger(), tasks::add);
+  private final Set<@Nullable Instant> searched = new HashSet<>();
   private int read;
 
   @Test
@@ -56,13 +60,25 @@ class StoredSuspectsTest {
     assertThat(read).isEqualTo(2 * STORED);
   }
 
+  @Test
+  void aReadingThatHasNotBegunGoesBackAsFarAsAnyPartitionAsks() {
+    StoredSuspects.Reading first = suspects.readFrom(7_000_000, Timing.RETRY);
+
+    assertThat(suspects.readFrom(3_000_000, Timing.RETRY)).isEqualTo(first);
+    finish();
+
+    assertThat(read).isEqualTo(STORED);
+    assertThat(searched).containsOnly(Instant.ofEpochSecond(3));
+  }
+
   private void finish() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
   }
 
-  private StoredFindings.Page page(@Nullable String place, int limit) {
+  private StoredFindings.Page page(ReportSearch search, @Nullable String place, int limit) {
+    searched.add(search.from());
     int from = place == null ? 0 : Integer.parseInt(place);
     int to = Math.min(STORED, from + limit);
     read += to - from;
@@ -98,7 +114,7 @@ class StoredSuspectsTest {
         stub(
             StoredFindings.class,
             (self, method, given) ->
-                given == null ? self : page((String) given[1], (int) given[2]));
+                given == null ? self : page((ReportSearch) given[0], (String) given[1], (int) given[2]));
     return stub(
         Ledger.class, (self, method, given) -> method.getName().equals("view") ? view : archive);
   }
