@@ -18,9 +18,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -114,7 +114,9 @@ class StoredSuspectsTest {
         stub(
             StoredFindings.class,
             (self, method, given) ->
-                given == null ? self : page((ReportSearch) given[0], (String) given[1], (int) given[2]));
+                given == null
+                    ? self
+                    : page((ReportSearch) given[0], (String) given[1], (int) given[2]));
     return stub(
         Ledger.class, (self, method, given) -> method.getName().equals("view") ? view : archive);
   }
