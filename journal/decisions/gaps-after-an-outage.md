@@ -43,3 +43,10 @@ The simulation's `RESTART` demanded no overdue gap at all, also after outages th
 - No gap is shown while no majority runs. The 20 s that cold monitors took to serve in the audit are not shorter, and neither is the replay (C5).
 - If the replay takes over 10 s, the gap on record now begins at the outage's start, and no longer where the replay stood after 8.5 s.
 - An upgrade that stops a majority is such an outage (noted-50).
+
+## An attempt for upgrades, which failed
+
+With two monitors upgraded from 0.8.0 and the third stopped, neither release has a majority. We let a monitor show the gap with no majority at all, to see whether the upgraded two could.
+`checkedThrough` was 17 s old all the same. They have no view of the ledger and no cluster time until they are a majority, so they cannot name a rule or a start. Nor can they tell this state from the minutes before it, in which the old three still check.
+
+Only the two old monitors know enough. A release could show the gap once a majority's ports refuse it or speak another format. That would help from the next upgrade on, and was not built.

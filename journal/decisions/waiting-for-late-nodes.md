@@ -58,7 +58,9 @@ All on one machine that was crowded with other work, and one run each unless see
 | 400,000 | 8.4 s | 76% | 52% | |
 | 750,000 | 8.4 s | 0% | 98% | |
 
-In the last two the monitors were saturated, so the target is met only at the reduced rate. An earlier run at 200,000 gave 99.2% and 1.38%.
+A later run at 200,000 on six cores, with seed 7201, had 100% in time and nothing under a gap. Its slowest report took 9.3 s, and the monitors' cores were a third idle. So the slack is 0.7 s, and the overdue gap opened and was withdrawn.
+
+In the last two rows the monitors were saturated, so the target is met only at the reduced rate. An earlier run at 200,000 gave 99.2% and 1.38%.
 Its tape, as that of the run at 400,000, began with 5 s of gaps for unknown classes, which probably explains the 1.38%.
 
 A machine that dies among 40 and that nobody declares gone, at 3,000 messages a second on three cores, with 283 violations:
