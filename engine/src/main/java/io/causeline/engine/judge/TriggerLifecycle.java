@@ -655,6 +655,7 @@ final class TriggerLifecycle {
       if (partner != Row.NO_CELL) {
         partnersShown.add(partner);
       }
+      noteSuspected(trial, evidence.reportId(trial, partner));
       return null;
     }
     String id = evidence.reportId(trial, partner);
@@ -688,15 +689,18 @@ final class TriggerLifecycle {
     return suspect;
   }
 
+  private void noteSuspected(Trial trial, String id) {
+    key.scope.output.suspected.put(
+        id, new FiledTrigger(row.key, trial.check.trigger.name, trial.record, trial.clock));
+  }
+
   private void flag(Trial trial, Doubt doubt, @Nullable Report suspect) {
     boolean isFirst = !TriggerState.of(row.use(trial.use)).isUnderGap();
     if (isFirst) {
       key.scope.output.left.add(trial.check.rule.name(), trial.clock, 1);
     }
     if (suspect != null) {
-      key.scope.output.suspected.put(
-          suspect.id(),
-          new FiledTrigger(row.key, trial.check.trigger.name, trial.record, trial.clock));
+      noteSuspected(trial, suspect.id());
     }
     if (isFirst || suspect != null) {
       Loss culprit = suspicion.culprit(trial, doubt);

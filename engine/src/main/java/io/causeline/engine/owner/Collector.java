@@ -186,9 +186,13 @@ final class Collector {
     output.unjudged.clear();
   }
 
-  /** A late pass can be done with a trigger before the first is, and would then never clear it. */
+  /**
+   * A late pass can be done with a trigger before the first is, and would then never clear it. But
+   * if it has the same suspicion, it may have left the showing to the first.
+   */
   private void dropOutdatedSuspects(Output first, Pass late) {
     var open = new OpenTriggers(any -> late, plan);
+    first.suspected.keySet().removeAll(late.scope.output.suspected.keySet());
     first.unchecked.replaceAll(
         trigger -> {
           Report suspect = trigger.suspect();

@@ -190,7 +190,9 @@ class EngineAgreesWithVerifierTest {
         100000008579L,
         150010040817L,
         166010000833L,
-        166012000057L
+        166012000057L,
+        11160800001189L,
+        770450L
       })
   void onViolationsThatOnceHadNoSuspect(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
