@@ -50,5 +50,6 @@ The latest gap, in seconds after a reader of gaps alone had it. Each cell is one
 ## What it costs
 
 A program that refuses a position which does not rise must allow that for any gap. One that replaces a gap by its notice lacks the keys and suspects until the gap's turn. `reports --follow` prints both.
+The verifier and the audit at first took a notice for timely word of every key, which a second reader caught. They now count it only for the keys that its gap proves to have, and never count the one that stands for several.
 A stream carries at most about 500 kB a round trip, which is 10 MB a second at 50 ms. That is counted, and not measured.
 What a reader's own buffers or a proxy hold is beyond the monitor's reach.

@@ -147,10 +147,21 @@ class History:
     @cached_property
     def coverage(self) -> list[Coverage]:
         """Each version of each gap, in the order in which they were first seen."""
-        told = (*self.gaps.values(), *self.notices.values())
+        told = (*self.gaps.values(), *map(self.narrowed, self.notices.values()))
         first = {seen.version: seen for gap in told for seen in reversed(gap)}
         ordered = sorted(first.values(), key=lambda seen: seen.got)
         return [Coverage(seen, self.seen_closed(seen) + self.cluster_ahead) for seen in ordered]
+
+    def narrowed(self, notices: list[Sighting]) -> list[Sighting]:
+        """A notice counts only for its gap's keys. One that stood for several has another reason."""
+        return [
+            Sighting(
+                it.monitor, it.sent, it.got, it.version, it.item | {"keys": gap.item.get("keys")}
+            )
+            for it in notices
+            for gap in self.gaps.get(it.item["id"], [])[-1:]
+            if gap.item["reason"] == it.item["reason"]
+        ]
 
     def seen_closed(self, version: Sighting) -> float:
         later = (seen for seen in self.gaps.get(version.item["id"], ()) if seen.sent > version.got)

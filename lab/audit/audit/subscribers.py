@@ -78,7 +78,8 @@ class Stream:
                 if "data" in event:
                     item = json.loads(event["data"])
                     self.ids.add(item["id"])
-                    self.positions.append(int(event["id"]))
+                    if not item.get("notice"):
+                        self.positions.append(int(event["id"]))
                     if event["event"] == "gap":
                         self.listener([], [item])
                     else:

@@ -101,6 +101,11 @@ public final class GapsAhead {
         .toList();
   }
 
+  /** It needs no parsing, since the mark is the last field. */
+  public static boolean isNotice(Written gap) {
+    return gap.json().endsWith(",\"notice\":true}");
+  }
+
   private static String notice(Gap brief) {
     Gap wide = brief.keys() == null ? brief : brief.withKeys(null).withCheckedLate(Map.of());
     return Json.MAPPER.<ObjectNode>valueToTree(wide).put("notice", true).toString();

@@ -8,6 +8,7 @@ import io.causeline.api.server.ApiServer;
 import io.causeline.api.server.HeldAnswers;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.SkippedPositions;
+import io.causeline.ledger.StoredFindings.Written;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -80,7 +81,8 @@ class FeedTest {
       assertThat(page.get("changes")).hasSize(11);
       assertThat(Json.MAPPER.convertValue(page.get("changes").get(0), Change.class))
           .isEqualTo(Change.of(after, gap));
-      assertThat(page.at("/changes/0/gap/notice").asBoolean()).isTrue();
+      String notice = page.at("/changes/0/gap").toString();
+      assertThat(GapsAhead.isNotice(new Written(Written.Kind.GAP, notice))).isTrue();
       assertThat(page.get("next").asLong()).isEqualTo(after + 10);
       assertThat(get(server, path + "&kinds=report&after=" + after).get("changes")).hasSize(10);
     }

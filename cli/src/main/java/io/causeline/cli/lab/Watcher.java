@@ -2,6 +2,7 @@ package io.causeline.cli.lab;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Change;
+import io.causeline.api.GapsAhead;
 import io.causeline.api.Refusal;
 import io.causeline.cli.terminal.Text;
 import io.causeline.ledger.StoredFindings;
@@ -90,10 +91,12 @@ final class Watcher implements AutoCloseable {
 
   /** In a flood, parsing each report would make this client the slowest stage. */
   private void note(StoredFindings.Change<StoredFindings.Written> change) {
-    if (change.value().kind() == StoredFindings.Written.Kind.GAP) {
-      log.saw((Gap) change.value().parsed());
-    } else {
+    if (change.value().kind() != StoredFindings.Written.Kind.GAP) {
       log.sawReport(change.value().json());
+    } else if (GapsAhead.isNotice(change.value())) {
+      log.sawNotice((Gap) change.value().parsed());
+    } else {
+      log.saw((Gap) change.value().parsed());
     }
     position.accumulateAndGet(change.sequence(), Math::max);
   }
@@ -101,7 +104,7 @@ final class Watcher implements AutoCloseable {
   private void note(Change change) {
     if (change.report() != null) {
       log.saw(change.report());
-    } else if (change.gap() != null) {
+    } else if (change.gap() != null && change.position() > position.get()) {
       log.saw(change.gap());
     }
     position.accumulateAndGet(change.position(), Math::max);

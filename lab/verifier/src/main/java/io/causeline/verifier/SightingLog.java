@@ -12,7 +12,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 
@@ -22,6 +26,7 @@ public final class SightingLog implements AutoCloseable {
 
   private final TruthClock clock;
   private final OutputStream out;
+  private final Map<String, List<Sighting>> notices = new HashMap<>();
 
   public SightingLog(Path folder) throws IOException {
     clock = TruthClock.of(Files.createDirectories(folder));
@@ -39,8 +44,22 @@ public final class SightingLog implements AutoCloseable {
     write("{\"at\":" + clock.micros() + ",\"report\":" + json + "}");
   }
 
-  public void saw(Gap gap) {
+  public synchronized void saw(Gap gap) {
+    for (Sighting early : Objects.requireNonNullElse(notices.remove(gap.id()), List.<Sighting>of())) {
+      Gap notice = Objects.requireNonNull(early.gap());
+      // One that stood for several gaps has another reason.
+      if (notice.reason().equals(gap.reason())) {
+        write(Sighting.of(early.at(), notice.withKeys(gap.keys())));
+      }
+    }
     write(Sighting.of(clock.micros(), gap.withSuspects(List.of())));
+  }
+
+  /** A notice covers more than its gap. So it counts once that has come, and only for its keys. */
+  public synchronized void sawNotice(Gap notice) {
+    notices
+        .computeIfAbsent(notice.id(), first -> new ArrayList<>())
+        .add(Sighting.of(clock.micros(), notice));
   }
 
   /** Notes how far cluster time is from the log's, by the quickest of a few readings. */

@@ -1,0 +1,35 @@
+package io.causeline.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Gap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SightingLogTest {
+  @Test
+  void aNoticeCountsOnlyForTheKeysThatItsOwnGapHas(@TempDir Path dir) throws IOException {
+    Gap stored = gap("one", "lost").withKeys(List.of(Map.of("s", "S-1")));
+    try (var log = new SightingLog(dir)) {
+      log.sawNotice(gap("one", "lost"));
+      log.sawNotice(gap("one", "several gaps"));
+      log.sawNotice(gap("never-comes", "lost"));
+      log.saw(stored);
+    }
+
+    assertThat(Sighting.readAll(dir, new Compactor()))
+        .map(Sighting::gap)
+        .filteredOn(Objects::nonNull)
+        .containsExactly(stored, stored);
+  }
+
+  private static Gap gap(String id, String reason) {
+    return new Gap(id, List.of("r"), Instant.EPOCH, null, reason, null, null, null, List.of());
+  }
+}
