@@ -45,7 +45,8 @@ public final class SightingLog implements AutoCloseable {
   }
 
   public synchronized void saw(Gap gap) {
-    for (Sighting early : Objects.requireNonNullElse(notices.remove(gap.id()), List.<Sighting>of())) {
+    for (Sighting early :
+        Objects.requireNonNullElse(notices.remove(gap.id()), List.<Sighting>of())) {
       Gap notice = Objects.requireNonNull(early.gap());
       // One that stood for several gaps has another reason.
       if (notice.reason().equals(gap.reason())) {

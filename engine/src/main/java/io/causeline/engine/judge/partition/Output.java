@@ -18,7 +18,9 @@ public final class Output {
   public final List<ViolatedTrigger> violated = new ArrayList<>();
   public final List<Unchecked> unchecked = new ArrayList<>();
 
-  /** By the id of each suspect among those, or left to the first pass, where its trigger is kept. */
+  /**
+   * By the id of each suspect among those, or left to the first pass, where its trigger is kept.
+   */
   public final Map<String, FiledTrigger> suspected = new HashMap<>();
 
   public final List<Unjudged> unjudged = new ArrayList<>();
