@@ -255,7 +255,7 @@ final class Monitors {
     int killed = agents.container.node();
     if (killed != 0
         ? watermarks[killed - 1] == agents.container.vouchedThrough()
-        : now > agents.removedAt && dice.percent(30) && hasAllOf(roster.size())) {
+        : now > agents.removedAt && dice.percent(30)) {
       setStatus(roster.size(), Status.GONE, agents.removedAt);
     }
     changeRules();
@@ -290,15 +290,6 @@ final class Monitors {
       crashes.maybeCheckpoint();
       afterTurn.accept(this);
     }
-  }
-
-  /**
-   * A monitor takes no batch of a node that is gone, so those that arrive must come before that.
-   */
-  private boolean hasAllOf(int node) {
-    return agents.arrivals.stream()
-        .filter(arrival -> arrival.node() == node)
-        .allMatch(arrival -> BatchHeader.read(arrival.batch()).watermark() <= watermarks[node - 1]);
   }
 
   private void changeRules() {

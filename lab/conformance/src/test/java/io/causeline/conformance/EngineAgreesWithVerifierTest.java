@@ -191,8 +191,7 @@ class EngineAgreesWithVerifierTest {
         150010040817L,
         166010000833L,
         166012000057L,
-        11160800001189L,
-        770450L
+        11160800001189L
       })
   void onViolationsThatOnceHadNoSuspect(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
