@@ -13,7 +13,7 @@ The first run warmed up on two cores and the second on three, so the ratio is no
 
 ## Towards 80% of the capacity
 
-The script now demands that, and no silent node. **It is not met in every run.** Each row is one run on a host with a load average of 45 to 90, whose speed changed by about half between runs, while the capacity stays set at 600,000 a second.
+The script demands no silent node, and as `burst-pace` that share too. **It is not met in every run.** Each row is one run on a host with a load average of 45 to 90, whose speed changed by about half between runs, while the capacity stays set at 600,000 a second.
 So a difference between two rows is a hint at most. No run had a silent node. None was held against the ground truth.
 
 | Build | Offered | Seed | Judged, of the capacity | Drained after the burst | Seen |

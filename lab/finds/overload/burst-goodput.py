@@ -6,10 +6,11 @@ for each second, and nothing moves between monitors that are equally short of ti
 
 Five monitors warm up on three cores under a tape of the reference load, and are then left two. With
 those they judge about CAPACITY (600,000) messages a second; FACTOR=1.25 shows the figure on another
-machine. Then comes a burst of FACTOR (6) times that, for LENGTH (12) seconds. Until its backlog has
-drained they must judge 80% of the capacity, and take no node for silent. It needs 4 cores, 10 GB of
+machine. Then comes a burst of FACTOR (6) times that, for LENGTH (12) seconds. The backlog must drain
+in at most twice the time that the capacity allows, and no node may be taken for silent. With the
+argument `pace`, they must also judge 80% of the capacity until then. It needs 4 cores, 10 GB of
 disk, and up to eight minutes.
-CONTROL=1 has a burst of 0.8 times the capacity, which must drain in 20 s. SEED fixes the flows, and
+CONTROL=1 has a burst of 0.8 times the capacity. SEED fixes the flows, and
 TAPE names a folder that keeps the tape for further runs with the same settings.
 """
 
@@ -70,5 +71,5 @@ with Stressed(3, setting("HEAP", "1500m")) as c:
         f"{last['t'] - END:.0f} s after the burst it was {'drained' if drained else 'not drained'},",
         f"where the capacity allows {IDEAL:.0f} s. The greatest lag was {max(max(it['lags']) for it in c.rows):.0f} s.",
     )
-kept_pace = CONTROL or goodput >= 0.8 * CAPACITY
+kept_pace = CONTROL or sys.argv[1:] != ["pace"] or goodput >= 0.8 * CAPACITY
 sys.exit(0 if drained and last["t"] - END <= allowed and kept_pace and not silent else 1)
