@@ -21,4 +21,6 @@ A start that leaves before its actor knows its persistence id used to be a loss.
 **Cost.** A stashed message leaves one blank record. A handler that could stash and still runs at a clean exit stays undecided, where it was guessed to have handled its message.
 A node's records wait for up to 2 s behind a slow set-up that may turn out persistent. None of that was measured.
 
+Writing starts first was timed by itself, three times each in turn, on a crowded machine. A typed actor's spawn, one message and stop took 16.4 to 18.2 µs of processor time before, and 13.5 to 20.3 µs after. So the noise hides any cost.
+
 **Tests.** `OpeningTest.soItIsWithNoShow`, and `lab/finds/run trial-misses-a-hung-handler-with-no-key`.
