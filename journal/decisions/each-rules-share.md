@@ -28,6 +28,16 @@ No verdict depends on any of this, and nothing is given up. It took the peers' p
 None of those was built. Two first forms of the share failed `SlowRoundsTest`, whose stopwatch moves with each reading. One read it once more for each key, and now uses the time that `Effort` has taken.
 The other had a least share of 4 ms, which split turns of a few keys. The review between them then saw old keys that were about to end, and a clause gave way to a short delay.
 
+## What it costs
+
+`bench/run reference --rate 150000 --nodes 40 --seconds 31 --seed 7811`, as `thread_ns` at second 30, in turns on a host with a load average over 100. The same change also [names untold receives](../bugs/overload/mailbox-with-a-deadline.md), and [keeps slices decoded](../bugs/overload/linked-too-far-ahead.md).
+
+| Without | With |
+|---|---|
+| 1,289; 1,411; 1,371 | 1,508; 1,458; 1,441 |
+
+The reports and the number of questions were the same. Each pair is slower with the change, by 3 to 17%. But in a profile the new code has under 1% of the engine's samples, so the difference is not explained. It should be timed again on a quiet machine.
+
 ## What is left
 
 Rules with the same key share its row, and wait together for that key. `checkedThrough` is one time for all rules, so a clause must still give way before it reaches the overdue gap.
