@@ -25,6 +25,6 @@ These were thought through, and not built:
 | A feed passes through the supervisor's step | That step follows the supervisor's last one, which is of the previous restart, and so newer than the triggers |
 | The recorder keeps a signal out of the news, unless the supervisor has an event of its own | It changes what a batch's news means, and does nothing for other messages that overtake |
 
-Its searches now take only [their rule's share](../../decisions/each-rules-share.md).
+[Each rule's share](../../decisions/each-rules-share.md) does not help the rule itself. With a restart each second, one later run on a crowded host had 773,123 questions, 1,666 unchecked triggers and 27 late violations.
 
 **Test.** `lab/finds/run restart-in-a-long-mailbox`, which is expected to fail.
