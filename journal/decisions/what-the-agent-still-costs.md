@@ -19,6 +19,15 @@ The targets were 100 ns for a queued task, 1,100 ns for an ask, 1.3 times for `f
 
 The host kept the cores waiting for 8 s in the first run of 0.8.0. An ask with no agent took from 481 to 677 ns from run to run, so the ask's rows show no sure gain.
 
+Later changes made a queued future cheaper still, and were timed only on crowded cores. Two JVMs ran side by side, three times, and swapped cores:
+
+| ns a task, in all | No agent | 0.8.0 | e6839dfb1 |
+|---|---|---|---|
+| A future | 176, 180, 178 | 1,441, 1,558, 1,615 | 381, 366, 388 |
+| A lambda | 133, 134, 136 | 1,271, 1,286, 1,280 | 300, 297, 313 |
+
+Whether either now keeps 100 ns on idle cores is not known, so the target counts as missed.
+
 ## Queued tasks
 
 With no agent a task takes 66 ns, most of it in the atomic operations of the queue, the worker and the future.
