@@ -16,6 +16,9 @@ PYTHONPATH=lab/finds WAYS=calls,queries,asks,async,adapters,stashes,snapshots,mo
 Ten runs on 0.8.0 had 29 faults of monitors and 28 of nodes. They judged 108,987 triggers, 48,448 reports and 762,423 links. Beyond the three finds there was no false report, false link, silent miss or lost report.
 A link counts as true if its two events may be ordered, and flows within 0.15 s of a kill or pause are left out. No limit of time was judged, nor edits, `applies to`, Kafka, restores or upgrades.
 
+After [the fix for a handler's cause](../bugs/stores/timer-after-a-persist-loses-its-cause.md), seeds 21 to 23 with no faults and 31 and 32 with faults judged 43,032 triggers, and `loom.py` 91,670 with seeds 41 and 42. None had a false report or a silent miss.
+In a first run of seed 31, on badly crowded cores, a monitor that nobody had struck went down while two others restarted, and checking never went on. Its log was not kept, and a second run did not repeat it.
+
 ## What held
 
 - About 50 combinators of futures, 16 kinds of execution context, 90 stream operators, and 265 flows of actors, steps and persistence, on one monitor with no fault.
