@@ -26,9 +26,11 @@ A monitor also showed the gap by itself only after it had been in touch for 0.3 
 
 | Run | Before | After |
 |---|---|---|
-| noted-49: five monitors run for a twentieth of 40 s, on three cores. The age of `checkedThrough` | 43 s | 9 s |
+| noted-49: five monitors run for a twentieth of 40 s, on three cores. The age of `checkedThrough` | 43 s | 9 s, and 8 s in a second run |
 | `outage-flagged-restart`: the longest wait for a report or gap once a monitor serves, by `stream`, `changes` and a webhook. One run on two cores | 16.2, 17.7 and 17.4 s | 4.9, 5.8 and 6.9 s |
 | `outage-flagged-restore`: the same from the recovery on | Not run | 0.6 s at most |
+| `bench/surge/restart` at 360,000 messages a second on six cores: the longest wait for a report or gap from when the first monitor listens. Seeds 41, 7401 and 7402 | Not measured so | 7.9, 4.4 and 4.8 s |
+| `two-slow-disks`, on three cores: the age of `checkedThrough` | Not run | 5.5 s |
 | Simulated restart of 3 s, with a replay that stands still. The longest wait for a report or gap | Over 10 s | 7.4 s |
 
 ## What went wrong

@@ -42,10 +42,10 @@ Nothing that lies before a notice grows with the flood:
 
 The latest gap, in seconds after a reader of gaps alone had it. Each cell is one run on four cores.
 
-| Reader at 0.6 MB a second | Without chains only | Notices, seed 1 | Seed 71002 | Seed 71003 |
-|---|---|---|---|---|
-| `stream` | 12.9 | 2.2 | 2.1 | 1.4 |
-| `changes` | 12.7 | 5.1 | 7.5 | 5.9 |
+| Reader at 0.6 MB a second | Without chains only | Notices, seed 1 | Seed 71002 | Seed 71003 | Seed 71004 |
+|---|---|---|---|---|---|
+| `stream` | 12.9 | 2.2 | 2.1 | 1.4 | 1.7 |
+| `changes` | 12.7 | 5.1 | 7.5 | 5.9 | 4.1 |
 
 ## What it costs
 

@@ -36,3 +36,4 @@ The monitors' protocol is now 15.
 ## What is left
 
 A lost machine still delays every rule by 8 s, and so does a dead node that had peers, even in another service (unrelated-machine-lost). The audit's `unrelated-killed` was not run again.
+At 5 s a lost machine looks like a JVM that is frozen for 7 s, which must cost no gap. So only waiting by rule can end this. Sparing a node that every file's `applies to` leaves out was weighed and not built: a call or a topic can still carry an order through it.

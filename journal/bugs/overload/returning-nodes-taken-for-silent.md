@@ -11,4 +11,4 @@ Excusing all while any node still sends its backlog was rejected: with most node
 
 **Cost.** A node that died in the outage is silent 2 s after the others' return, if that is later than the 4 s. The overdue gap covers the wait.
 
-**Test.** `SilenceTest.afterAnOutageNoNodeIsBlamedUntilTheOthersHaveStoppedReturning`, which failed before. The next two runs of the script had no silence.
+**Test.** `SilenceTest.afterAnOutageNoNodeIsBlamedUntilTheOthersHaveStoppedReturning`, which failed before. The next four runs of the script had no silence.
