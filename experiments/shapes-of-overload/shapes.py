@@ -4,7 +4,7 @@
     PYTHONPATH=lab/finds:lab/finds/overload experiments/shapes-of-overload/shapes.py SHAPE
 
 RATE, SEED, CORES and HEAP change the run. It exits 1 if an answer is wrong, late or missing, or the
-backlog does not drain. CONTROL=1 leaves the shape's faults out.
+backlog does not drain. CONTROL=1 leaves out what is done to the monitors, and `hot-key`'s hot rules.
 """
 
 import json
@@ -47,7 +47,6 @@ def plan(c):
         "hot-key": (BURST, rules("paid-release") + ("" if CONTROL else rules("hot-keys")), []),
         "hot-key-two-die": (BURST, rules("paid-release") + rules("hot-keys"), two_die),
         "late-node": (f"{BURST} --pause 3=12 --pause-seconds 14", rules("reference"), two_die),
-        "many-nodes": (f"{BURST} --nodes 600", rules("reference"), squeezes[:1] + two_die + squeezes[-1:]),
     }[SHAPE]
 
 
