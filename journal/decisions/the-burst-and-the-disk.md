@@ -39,7 +39,7 @@ Threads were blocked for 105 s on the log's writes, 115 s in the archive, and **
 The log kept 512 MB in memory, which is 6 s of the burst. A question about an older slice read its pieces from the disk, behind a queue of writes, on the thread that also sends the cells.
 That is why `told` fell behind first: keys waited for answers. Once linking was 6 s late too, it read everything back, and the reads slowed the writes.
 
-Every partition then had time to check late because the overdue gap was open, which counts as that. Late checking read nothing.
+The column `L` rose with the overdue gap. By the code it counts every partition whose stored gaps have yet to say what was checked, so it shows no second pass.
 
 ## What each change gave
 
