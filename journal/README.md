@@ -14,11 +14,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A long chain opens as a list (page-49)](decisions/a-chain-as-a-list.md)
 - [A full log drops its oldest time](decisions/a-full-log-drops.md)
+- [A root's queued tasks wait in a line](decisions/a-line-for-queued-tasks.md)
 - [A newcomer's trial of the short manual](decisions/a-newcomers-trial.md)
 - [A queue in place of skips](decisions/a-queue-in-place-of-skips.md)
 - [A streamed response is recorded as an actor of its own](decisions/a-response-is-its-own-actor.md)
 - [A smaller archive](decisions/a-smaller-archive.md)
 - [Checking a starved application](decisions/a-starved-application.md)
+- [What a steady load costs, after 0.8.0](decisions/a-steady-load.md)
+- [A tester of the limits](decisions/a-tester-of-the-limits.md)
 - [Agendas: planning a visit once for each shape of row](decisions/agendas.md)
 - [What the agent costs, and why two targets are missed](decisions/agent-cost.md)
 - [Where the agent hooks, and what a missing hook does](decisions/agent-hooks.md)
@@ -68,6 +71,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Link by time slice, judge by key](decisions/divided-design.md)
 - [Dividing the monitor](decisions/dividing-the-monitor.md)
 - [The elements that a stream has dropped before it ends early](decisions/dropped-elements.md)
+- [Each rule has its own share of a turn](decisions/each-rules-share.md)
 - [Earlier measurements](decisions/earlier-measurements.md)
 - [A clause, and not a rule, is what keeps its state](decisions/editing-rules.md)
 - [An element's causes in a stream](decisions/elements-in-streams.md)
@@ -188,6 +192,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Shares by measured speed](decisions/shares-by-speed.md)
 - [Shipping from a process of its own](decisions/shipper-process.md)
 - [The short path takes persistence, timers and asks](decisions/short-path-for-persistence.md)
+- [A pipeline's writes skip the frame while nothing has changed](decisions/short-path-for-pipelines.md)
 - [The agent has a short path](decisions/short-path-in-the-agent.md)
 - [A slice names its silent nodes as one set](decisions/silences-as-a-set.md)
 - [Forecasting disks and cores](decisions/size.md)
@@ -216,6 +221,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The packages of the recorder and the agent](decisions/the-agents-packages.md)
 - [What became of the agent's recorded limits](decisions/the-agents-recorded-limits.md)
 - [Where the agent's time goes](decisions/the-agents-time.md)
+- [The tenfold burst and the disk](decisions/the-burst-and-the-disk.md)
+- [The tenfold burst on machines with disks of their own](decisions/the-burst-on-ten-machines.md)
 - [The framework's own traffic runs past the hooks](decisions/the-frameworks-own-traffic.md)
 - [The generated core](decisions/the-generated-core.md)
 - [The gap for lateness follows from the partitions' progress](decisions/the-overdue-gap.md)
@@ -249,6 +256,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What the clocks cannot tell](decisions/what-clocks-cannot-tell.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
 - [Listing what can be lost or wrong](decisions/what-is-lost.md)
+- [What the agent still costs, and what stands in the way](decisions/what-the-agent-still-costs.md)
 - [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
 - [What the surges measured](decisions/what-the-surges-measured.md)
 - [What users could not write](decisions/what-users-could-not-write.md)
@@ -374,10 +382,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [agent-17b: the agent's process outlived a `SIGTERM`](bugs/agent/agent-17b-sigterm.md)
 - [Complete futures kept their sources (agent-2, agent-9, agent-11a)](bugs/agent/agent-2-futures-keep-their-sources.md)
 - [A clean exit left events unrecorded (agent-3, verdicts-3, leads-6)](bugs/agent/agent-3-clean-exit.md)
+- [The catalog listed a start for a class that only encloses an actor](bugs/agent/catalog-lists-an-enclosing-class.md)
 - [A hole lay between a dead process's node and the next](bugs/agent/chaos-2-hole-between-two-nodes.md)
 - [The agent kept every class that it had met (jvm-2)](bugs/agent/classes-never-unloaded.md)
 - [A plugin's `tell` threw, where its loader hid the agent (closed-loader-cannot-send)](bugs/agent/closed-loader-cannot-send.md)
-- [entity-class-matches-nothing: a rule that names an entity by its class matches nothing, with no gap](bugs/agent/entity-class-matches-nothing.md)
+- [entity-class-matches-nothing: a rule that names an entity by its class matched nothing, with no gap](bugs/agent/entity-class-matches-nothing.md)
 - [The chart's patch could keep a pod that runs as root from starting](bugs/agent/init-container-in-a-root-pod.md)
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
 - [Agents offered leftover rings every two seconds, for ever (leftover-rings-offered-for-ever)](bugs/agent/leftover-rings-offered-for-ever.md)
@@ -395,6 +404,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
 - [An application read the agent's manifest for its own (jvm-6)](bugs/agent/the-manifest-was-shadowed.md)
 - [A trial missed a receive whose handler hangs](bugs/agent/trial-misses-a-handler-that-hangs.md)
+- [A trial missed a hung set-up, and a hung handler whose message has no shown field](bugs/agent/trial-misses-a-hung-handler-with-no-key.md)
 - [turns-1: the agent changed a checked exception](bugs/agent/turns-1-checked-exceptions.md)
 - [turns-5b: an actor's thread read up to 1,000 class files](bugs/agent/turns-5b-an-actor-read-class-files.md)
 - [An agent that stayed connected never heard of new monitors](bugs/agent/upkeep-6-agents-miss-new-members.md)
@@ -573,6 +583,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [With two cores, a task of the default executor was a root](bugs/futures/default-executor-on-two-cores.md)
 - [Edges of pools, publishers, timers and task scopes](bugs/futures/edges-of-pools-and-scopes.md)
 - [`applyToEither` could follow the future that lost](bugs/futures/either-passed-over.md)
+- [A failed try to complete a future ordered nothing (failed-try-is-no-look)](bugs/futures/failed-try-is-no-look.md)
 - [Reading a fork-join task's failure with `getException` was no wait](bugs/futures/get-exception.md)
 - [gone-4: another future's result was taken for the piped one](bugs/futures/gone-4-the-wrong-future-was-piped.md)
 - [gone-6: two runs of one task swapped their givers](bugs/futures/gone-6-one-task-two-givers.md)
@@ -613,6 +624,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A member that exited just after it registered left an open gap about a monitored peer (admitted-27)](bugs/gaps/admitted-27-peer-heard-before-registering.md)
 - [A JVM that never reached the monitors left no gap](bugs/gaps/admitted-32-run-that-never-joined.md)
 - [A story has no loss for time in which a JVM ran unheard (api-6)](bugs/gaps/api-6-story-hides-unheard-time.md)
+- [A chain called a Kafka write lost that was 9 ms old (seed-7160200001662)](bugs/gaps/archive-answer-hides-a-recent-write.md)
+- [Two passes each left a suspect to the other (G3)](bugs/gaps/both-passes-leave-a-suspect-out.md)
 - [A wrongly ended member gets a new gap every 2 s (census-5)](bugs/gaps/census-5-ended-member-floods-gaps.md)
 - [After a takeover, triggers beside a lost node were called checked (chaos-1)](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md)
 - [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
@@ -630,14 +643,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
 - [Counts were short after an edit, and did not say so](bugs/gaps/counts-short-after-edit-behind.md)
 - [Coverage said that no trigger was left after a skip](bugs/gaps/coverage-says-none-left-after-skip.md)
+- [A rule that is edited during a backlog keeps a gap (G6; open)](bugs/gaps/edit-in-a-backlog.md)
 - [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
 - [fleet-reopened: a match that a late pass had opened could lose its only gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md)
+- [A full index dropped a slow partition's time while another kept up](bugs/gaps/full-index-beside-a-quick-partition.md)
 - [Correct flows through a JVM that was wrongly declared gone were reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
 - [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
 - [A late joiner puts an edited rule's whole past under a gap (gale-4)](bugs/gaps/gale-4-late-joiner-after-a-restart.md)
 - [A slice that was given up for a question left a gap with the wrong reason](bugs/gaps/given-up-slice-in-a-search.md)
 - [Old records that a late pass could not read put healthy time in doubt](bugs/gaps/gone-and-unread.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
+- [A trigger that follows an early read lay outside its history (open in part)](bugs/gaps/history-begins-after-its-read.md)
+- [A node that joined during a backlog kept a gap for good (G6)](bugs/gaps/join-in-a-backlog-keeps-a-gap.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
 - [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
 - [keep-5: a full disk or a damaged note hides a run that never joined](bugs/gaps/keep-5-lost-note-hides-a-run.md)
@@ -664,7 +681,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A short silence was never checked, since its copy expired with a long one's (ordeal-3)](bugs/gaps/ordeal-3-copy-expires-with-another.md)
 - [A short silence expires with a long one, and is never checked late (ordeal-3)](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md)
 - [A suspect is cleared while its match is open (ordeal-4)](bugs/gaps/ordeal-4-open-match-is-cleared.md)
-- [Another set's edit keeps a silence unchecked (open)](bugs/gaps/other-sets-edit-keeps-time-unchecked.md)
+- [Another set's edit keeps a silence unchecked](bugs/gaps/other-sets-edit-keeps-time-unchecked.md)
 - [The overdue gap took in time that had read as healthy](bugs/gaps/overdue-gap-takes-in-healthy-time.md)
 - [page-38: a story from the archive had losses that were none](bugs/gaps/page-38-archived-silence.md)
 - [An incident counted the triggers that another had left](bugs/gaps/page-50.md)
@@ -676,7 +693,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [seed-166010000833: a race's suspect was replaced by one with guessed values](bugs/gaps/seed-166010000833-suspect-replaced.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
-- [shed-1: suspects on a hot key, for one window after a JVM's start (open)](bugs/gaps/shed-1-hot-key-near-a-start.md)
+- [Deadlines that pass before a service has ever run have only a gap (open)](bugs/gaps/services-replay.md)
+- [shed-1: suspects on a hot key, for one window after a JVM's start](bugs/gaps/shed-1-hot-key-near-a-start.md)
 - [A JVM that exits after a freeze ends too early (skew-7)](bugs/gaps/skew-7-exit-after-a-freeze.md)
 - [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
 - [A container that is killed as it joins gets no gap for its time unheard (storm-1)](bugs/gaps/storm-1-killed-as-it-joins.md)
@@ -684,6 +702,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
 - [A correct flow's suspect stayed, if the late pass was there first](bugs/gaps/suspect-behind-the-late-pass.md)
 - [tally-2: a gap stayed open for good for a peer that has the agent](bugs/gaps/tally-2-monitored-peer-left-behind.md)
+- [A gap for a class that came late said too soon that nothing was left](bugs/gaps/unknown-class-vouches-too-soon.md)
 - [The gap of an unread join named other services' rules](bugs/gaps/unread-join-named-every-rule.md)
 - [An unrelated node's death left triggers unchecked beside crossings (unrelated-rare)](bugs/gaps/unrelated-rare.md)
 - [The roster was taken for all of history](bugs/gaps/upkeep-2-forgotten-nodes.md)
@@ -769,15 +788,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A report names no assumption if unrecorded order enters in mid-flow (admitted-3)](bugs/order/admitted-3-order-in-mid-flow.md)
 - [`blockingSubscribe` forgot what it had waited for (blocking-subscribe-loses-its-wait)](bugs/order/blocking-subscribe-loses-its-wait.md)
 - [cats-effect's `cancel` of an ended fiber ordered whoever asked for it (cancel-ordered-too-early)](bugs/order/cancel-ordered-too-early.md)
+- [cats-effect's cancelling ends hid a forgotten join (cancelling-supervisor-joins-the-ended)](bugs/order/cancelling-supervisor-joins-the-ended.md)
+- [A task on cats-effect's scheduler was a root (cats-scheduler-is-a-root)](bugs/order/cats-scheduler-is-a-root.md)
 - [A delayed task of RxJava did not follow its worker's others (delayed-task-leaves-its-worker)](bugs/order/delayed-task-leaves-its-worker.md)
 - [The first fiber that yielded caused all later ones (first-fiber-causes-all)](bugs/order/first-fiber-causes-all.md)
 - [A fiber that nobody joined hid its race (forgotten-join-is-hidden)](bugs/order/forgotten-join-is-hidden.md)
+- [An entity's hand-off could follow an unrelated entity's stop (hand-off-follows-a-stranger)](bugs/order/hand-off-follows-a-stranger.md)
 - [A pool of connections turned true races into suspects (housekeeping-made-suspects)](bugs/order/housekeeping-made-suspects.md)
 - [The property test's rarest faults](bugs/order/last-wrong-answers.md)
 - [What followed a latch was a race with all but its last release (latch-forgets-early-releases)](bugs/order/latch-forgets-early-releases.md)
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
 - [An incarnation that was lost whole changes no verdict (noted-21)](bugs/order/noted-21-incarnation-lost-whole.md)
 - [A call that OkHttp had queued got another call's past (okhttp-queue)](bugs/order/okhttp-queue.md)
+- [On ZIO 2.0, a parent's end hid a forgotten join (old-zio-joins-its-children)](bugs/order/old-zio-joins-its-children.md)
 - [A plain `Runnable` on the pool of cats-effect or ZIO was a root (plain-task-on-a-fibers-pool)](bugs/order/plain-task-on-a-fibers-pool.md)
 - [A scoped fiber that ends before its fork has returned hides its race (quick-child-of-a-scope-is-joined)](bugs/order/quick-child-of-a-scope-is-joined.md)
 - [record-5: an event was reported as concurrent with itself](bugs/order/record-5-own-partner.md)
@@ -812,15 +835,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [press-2: the chains of three failed batches kept all rules under gaps](bugs/overload/chains-of-a-failed-batch.md)
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
+- [A monitor without the optimiser ran out of room for code](bugs/overload/full-code-cache-ends-a-monitor.md)
 - [A full log dropped confirmed batches with room to spare (L6)](bugs/overload/full-log-drops-with-room-to-spare.md)
 - [In a flood, a reader heard of gaps after half a minute (gaps-wait-behind-reports, noted-52)](bugs/overload/gaps-wait-behind-reports.md)
 - [After an outage, and on starved monitors, the overdue gap came late or never (A2, A3, noted-49)](bugs/overload/gaps-wait-for-a-replay.md)
 - [Hangs, leaks and late answers that were on record](bugs/overload/hangs-and-late-answers.md)
+- [In a burst, a hot key's partition is passed around and makes other rules late (open)](bugs/overload/hot-key-is-passed-around.md)
 - [`checkedThrough` grows old while no node runs (idle-lag)](bugs/overload/idle-lag.md)
 - [A late pass that ran out of room cost the present its matches](bugs/overload/late-pass-out-of-room.md)
+- [In a backlog, slices were decoded again for their questions](bugs/overload/linked-too-far-ahead.md)
 - [press-3: beside rules with many literals, each edit stopped all checking](bugs/overload/lists-of-literals.md)
 - [One actor with a long mailbox made every rule late (long-mailbox-stalls-checking)](bugs/overload/long-mailbox-stalls-checking.md)
 - [guest-1: one actor's retry loop ran a monitor out of heap](bugs/overload/loop-on-one-key.md)
+- [Under a window of time, each message in a long mailbox cost a vain search (mailbox-with-a-deadline)](bugs/overload/mailbox-with-a-deadline.md)
 - [Searches that each fitted the heap did not fit it together](bugs/overload/many-searches-at-once.md)
 - [noted-3: a restart in a burst left slices in no archive](bugs/overload/noted-3-burst-never-archived.md)
 - [One monitor's short log cost verdicts and chains (one-short-log-costs-verdicts)](bugs/overload/one-short-log-costs-verdicts.md)
@@ -828,6 +855,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [rest-1: a monitor that was slow stayed out for two minutes](bugs/overload/rest-1-slow-monitor-stays-out.md)
 - [One restart of an actor with a long mailbox makes each of its triggers search (restart-in-a-long-mailbox)](bugs/overload/restart-in-a-long-mailbox.md)
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
+- [After a restart of all, sound nodes were declared silent while they queued](bugs/overload/returning-nodes-taken-for-silent.md)
 - [review-3: remembered events filled the heap](bugs/overload/review-3-state-fills-the-heap.md)
 - [Nodes that died long ago overloaded an idle monitor (review-4)](bugs/overload/review-4-many-silent-nodes.md)
 - [runaway: an input that stopped its monitor was handed to the next](bugs/overload/runaway-one-input-stops-three.md)
@@ -837,6 +865,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [After a takeover, a search waited for the whole backlog](bugs/overload/searches-starved-by-a-backlog.md)
 - [Why overload killed monitors with small heaps](bugs/overload/small-heaps.md)
 - [soak-2: a replay waited for each slice that it had dropped](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md)
+- [Starved monitors dropped a live one, and moved partitions for a minute](bugs/overload/starved-monitors-move-partitions.md)
 - [api-5: one small story ran three monitors out of heap](bugs/overload/story-holds-every-gap.md)
 - [api-12 and press-5: the story of an actor with large messages ran three monitors out of heap](bugs/overload/story-of-large-events.md)
 - [stress-1: after an overload, monitors ran out of heap, and state found no room](bugs/overload/stress-1-room-never-came-back.md)
@@ -866,6 +895,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [chore-1, chore-3: two more runs past a lost history left no gap](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
 - [chore-2: `causeline spool` removed a run past a restore, and told nobody](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md)
 - [An agent that learns of a restore at its exit leaves no gap (chore-3)](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md)
+- [Two closed archives can drop both copies of a slice (open)](bugs/recovery/closed-archives-drop-both-copies.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [A neighbour's agent removes the spool of a run past a restore (encore-2)](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md)
@@ -887,6 +917,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
 - [ops-3: a backup that was put back a second time passed for a restart](bugs/recovery/ops-3-backup-put-back-twice.md)
 - [A revocation did not come back with its monitors](bugs/recovery/recovery-undoes-a-revocation.md)
+- [A restore deleted reports by a limit of age that had been lifted](bugs/recovery/restore-deletes-by-a-lifted-limit.md)
 - [A replaced monitor kept acknowledged reports to itself](bugs/recovery/returning-monitor-keeps-its-reports.md)
 - [A merge left a moved rule in no set](bugs/recovery/returning-monitor-removes-a-moved-rule.md)
 - [After a rollback, a node with a dead one's id could not use the spool folder](bugs/recovery/reused-id-has-no-spool.md)
@@ -917,6 +948,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [dialect-5: a case of a local Scala 3 enum never matches](bugs/rules/dialect-5-local-enum.md)
 - [What else a query's early read breaks (early-read-loss, early-read-wait)](bugs/rules/early-read-the-whole-kind.md)
 - [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
+- [A late confirmation put an early read outside its window](bugs/rules/late-confirmation-leaves-the-window.md)
 - [A live trial missed a sender that came during it](bugs/rules/live-trial-misses-a-new-sender.md)
 - [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
 - [`map --from` stopped at joins](bugs/rules/map-from-stops-at-joins.md)
@@ -984,6 +1016,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [record-omits-values-of-a-webhook: the record did not say that a webhook gets values](bugs/security/record-omits-values-of-a-webhook.md)
 - [reference-shows-a-hashed-id: a rule could read a hashed actor's id through a reference](bugs/security/reference-shows-a-hashed-id.md)
 - [restore-undoes-a-revocation: a revoked certificate worked again after a restore](bugs/security/restore-undoes-a-revocation.md)
+- [A tool's or an agent's revoked certificate worked again after a restore](bugs/security/restore-undoes-a-tools-revocation.md)
 - [The cluster took a replaced hash key again, and never took a new one rule by rule](bugs/security/retired-hash-key-returns.md)
 - [revoked-agent-still-sends: an agent's certificate could not be revoked](bugs/security/revoked-agent-still-sends.md)
 - [revoked-reader-gets-later-report: a revoked reader got a report that was made after the revocation](bugs/security/revoked-reader-gets-later-report.md)
@@ -1045,6 +1078,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [record-from-a-queue-is-no-cause: a record from the application's queue was known not to be a cause](bugs/services/record-from-a-queue-is-no-cause.md)
 - [recovered-event-was-never-persisted: a write that timed out and was then recovered counted as not written](bugs/services/recovered-event-was-never-persisted.md)
 - [recovery-does-not-follow-persists: what another actor recovered did not follow its `persists`](bugs/services/recovery-does-not-follow-persists.md)
+- [A recovery that came before its writer's confirmation did not follow that `persists` (recovery-overtakes-its-confirmation)](bugs/services/recovery-overtakes-its-confirmation.md)
 - [relay-3: a node with no gRPC is a gap once it listens to a `Context` of grpc-context 1.27](bugs/services/relay-3-old-grpc-context.md)
 - [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
@@ -1064,6 +1098,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Stores
 
 - [A journal's writer had no agent](bugs/stores/K5-writer-with-no-agent.md)
+- [A `PersistentFSM`'s `andThen` was not caused by its events (and-then-skips-its-events)](bugs/stores/and-then-skips-its-events.md)
 - [Edits of the rules made a monitor forget the journals' writes (anew-1)](bugs/stores/anew-1-edits-forget-writes.md)
 - [A loss reached the `persists` of the next 30 s](bugs/stores/loss-reaches-later-persists.md)
 - [Two stores were taken for one (order-1)](bugs/stores/order-1-two-stores.md)
@@ -1075,7 +1110,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [One old recovery left a concurrency rule unchecked for good (strain-5)](bugs/stores/strain-5-old-journal-doubts-races.md)
 - [A monitor that was away blamed a JVM that did not exist (tally-1)](bugs/stores/tally-1-late-writes-missed.md)
 - [tide-4: an exit passed for clean while a stored write had no answer](bugs/stores/tide-4-write-at-an-exit.md)
-- [A timer that is set after a write may lose its cause (timer-after-a-persist-loses-its-cause)](bugs/stores/timer-after-a-persist-loses-its-cause.md)
+- [A timer that is set after a write lost its cause (timer-after-a-persist-loses-its-cause)](bugs/stores/timer-after-a-persist-loses-its-cause.md)
 - [A writer with no agent was missed where the archives did not answer](bugs/stores/unanswered-question-hides-a-writer.md)
 - [`unless` ignored a writer with no agent](bugs/stores/unless-ignores-a-writer-with-no-agent.md)
 
@@ -1240,7 +1275,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `apps-11` | [apps-11-restart-during-a-write](bugs/actors/apps-11-restart-during-a-write.md) |
 | `apps-12` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `apps-13` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
-| `archive-rounds` | [needless-gaps](decisions/needless-gaps.md) |
+| `archive-rounds` | [rare-seeds](bugs/gaps/rare-seeds.md), [needless-gaps](decisions/needless-gaps.md) |
 | `atomic-write-is-read-in-parts` | [atomic-write-is-read-in-parts](bugs/services/atomic-write-is-read-in-parts.md) |
 | `atomic-write-is-stored-in-parts` | [atomic-write-is-stored-in-parts](bugs/actors/atomic-write-is-stored-in-parts.md) |
 | `attic-1` | [attic-1-no-inode-hides-a-run](bugs/recovery/attic-1-no-inode-hides-a-run.md) |
@@ -1281,10 +1316,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `builder-actor-misnamed` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
 | `builder-entity-unrecorded` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
 | `burst-goodput` | [burst-goodput](bugs/overload/burst-goodput.md) |
+| `burst-pace` | [burst-goodput](bugs/overload/burst-goodput.md) |
 | `busy-sends-have-no-line` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `bytes-in-a-queue-have-no-cause` | [bytes-in-a-queue-have-no-cause](bugs/services/bytes-in-a-queue-have-no-cause.md) |
 | `cancelled-task-is-no-wait` | [cancelled-task-is-no-wait](bugs/futures/cancelled-task-is-no-wait.md) |
-| `cancelling-supervisor-joins-the-ended` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md) |
+| `cancelling-supervisor-joins-the-ended` | [cancelling-supervisor-joins-the-ended](bugs/order/cancelling-supervisor-joins-the-ended.md) |
 | `cellar-1` | [cellar-1-renewal-that-cannot-work](bugs/security/cellar-1-renewal-that-cannot-work.md) |
 | `cellar-2` | [cellar-2-renewal-read-once](bugs/security/cellar-2-renewal-read-once.md) |
 | `cellar-3` | [cellar-3-renewed-agent-still-alerts](bugs/alerts/cellar-3-renewed-agent-still-alerts.md) |
@@ -1321,7 +1357,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `clients-10` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
 | `clients-11` | [clients-11-dropped-filter](bugs/clients/clients-11-dropped-filter.md) |
 | `close-1` | [close-1-a-task-passed-for-a-root](bugs/futures/close-1-a-task-passed-for-a-root.md), [close-1b-discarded-tasks](bugs/futures/close-1b-discarded-tasks.md), [close-1c-a-task-with-a-roots-hash](bugs/futures/close-1c-a-task-with-a-roots-hash.md) |
-| `close-2` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |
+| `close-2` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [a-line-for-queued-tasks](decisions/a-line-for-queued-tasks.md) |
 | `closed-loader-cannot-send` | [closed-loader-cannot-send](bugs/agent/closed-loader-cannot-send.md) |
 | `commit-overtakes-callbacks` | [commit-overtakes-callbacks](bugs/services/commit-overtakes-callbacks.md) |
 | `completion-handler-is-a-root` | [completion-handler-is-a-root](bugs/futures/completion-handler-is-a-root.md) |
@@ -1388,6 +1424,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-7` | [edge-7-alerts-and-a-monitor-out-of-touch](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md), [edge-7-catching-up-repeats-a-page](bugs/alerts/edge-7-catching-up-repeats-a-page.md) |
 | `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md), [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
+| `edit-in-a-backlog` | [edit-in-a-backlog](bugs/gaps/edit-in-a-backlog.md) |
 | `edits` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md), [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md), [test-of-harmless-edits](decisions/test-of-harmless-edits.md) |
 | `effects` | [page-23-effects-said-to-be-no-trigger](bugs/clients/page-23-effects-said-to-be-no-trigger.md), [page-24-hidden-end-cuts-effects](bugs/clients/page-24-hidden-end-cuts-effects.md), [fibers-are-chains-of-callbacks](decisions/fibers-are-chains-of-callbacks.md) |
 | `effects-waiter-comes-late` | [fibers-are-chains-of-callbacks](decisions/fibers-are-chains-of-callbacks.md) |
@@ -1465,6 +1502,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hooks-4` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md), [every-find-application](decisions/every-find-application.md) |
 | `hooks-5` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md), [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [hooks-6f-a-library-stashes](bugs/actors/hooks-6f-a-library-stashes.md), [hooks-6l-a-continuations-step](bugs/actors/hooks-6l-a-continuations-step.md), [tentative-steps](decisions/tentative-steps.md) |
+| `hot-key-is-passed-around` | [hot-key-is-passed-around](bugs/overload/hot-key-is-passed-around.md) |
 | `hush-1` | [hush-1-declaration](bugs/upgrades/hush-1-declaration.md), [hush-1-new-mute-mutes-nothing](bugs/upgrades/hush-1-new-mute-mutes-nothing.md) |
 | `hush-2` | [hush-2-reopen-ends-another-groups-mark](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md) |
 | `hush-3` | [hush-3-apply-hands-a-mute-to-a-new-clause](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md) |
@@ -1475,7 +1513,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `idiom-3` | [idiom-3-streamed-after-an-ask](bugs/services/idiom-3-streamed-after-an-ask.md) |
 | `idiom-4` | [idiom-4-last-of-a-group](bugs/services/idiom-4-last-of-a-group.md) |
 | `idle-dispatcher-forgets-its-order` | [idle-dispatcher-forgets-its-order](bugs/futures/idle-dispatcher-forgets-its-order.md) |
-| `join-loses-its-first-source` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-application](decisions/every-find-application.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
+| `join-loses-its-first-source` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-application](decisions/every-find-application.md), [joins-through-shared-state](decisions/joins-through-shared-state.md), [short-path-for-pipelines](decisions/short-path-for-pipelines.md) |
 | `jolt-1` | [dated-pasts](decisions/dated-pasts.md) |
 | `jolt-2` | [dated-pasts](decisions/dated-pasts.md) |
 | `jolt-3` | [old-thread-through](bugs/gaps/old-thread-through.md) |
@@ -1540,7 +1578,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-number` | [killed-containers](decisions/killed-containers.md) |
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
 | `killed-send` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [killed-containers](decisions/killed-containers.md) |
-| `killed-stash` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `killed-stash` | [trial-misses-a-hung-handler-with-no-key](bugs/agent/trial-misses-a-hung-handler-with-no-key.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
 | `large-ledger-never-gets-room` | [large-ledger-never-gets-room](bugs/upgrades/large-ledger-never-gets-room.md) |
 | `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
@@ -1549,6 +1587,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `late-1` | [late-1-gate-ends-first](bugs/gate/late-1-gate-ends-first.md) |
 | `late-2` | [late-2-scala-3](bugs/agent/late-2-scala-3.md) |
 | `late-3` | [late-3-empty-filter](bugs/clients/late-3-empty-filter.md) |
+| `late-confirmation-leaves-the-window` | [late-confirmation-leaves-the-window](bugs/rules/late-confirmation-leaves-the-window.md) |
 | `late-receipt-loses-its-confirmation` | [late-receipt-loses-its-confirmation](bugs/actors/late-receipt-loses-its-confirmation.md) |
 | `leads-1` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
 | `leads-2` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
@@ -1586,7 +1625,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `loss-reaches-later-persists` | [loss-reaches-later-persists](bugs/stores/loss-reaches-later-persists.md) |
 | `lost-machine-becomes-many-gaps` | [lost-machine-becomes-many-gaps](bugs/gaps/lost-machine-becomes-many-gaps.md) |
 | `machine-holds-up-the-start` | [machine-holds-up-the-start](bugs/tests/machine-holds-up-the-start.md) |
-| `mailbox-with-a-deadline` | [sleeping-triggers](decisions/sleeping-triggers.md) |
+| `mailbox-with-a-deadline` | [mailbox-with-a-deadline](bugs/overload/mailbox-with-a-deadline.md) |
 | `map-from-stops-at-joins` | [map-from-stops-at-joins](bugs/rules/map-from-stops-at-joins.md) |
 | `map-names-a-wrong-sender` | [map-names-a-wrong-sender](bugs/rules/map-names-a-wrong-sender.md) |
 | `map-shows-what-the-manual-leaves-out` | [map-shows-what-the-manual-leaves-out](bugs/rules/map-shows-what-the-manual-leaves-out.md) |
@@ -1683,7 +1722,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `old-thread` | [old-thread-through](bugs/gaps/old-thread-through.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `old-webhook-keeps-needless-gaps` | [old-webhook-keeps-needless-gaps](bugs/alerts/old-webhook-keeps-needless-gaps.md) |
-| `old-zio-joins-its-children` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md) |
+| `old-zio-joins-its-children` | [old-zio-joins-its-children](bugs/order/old-zio-joins-its-children.md) |
 | `one-short-log-costs-verdicts` | [one-short-log-costs-verdicts](bugs/overload/one-short-log-costs-verdicts.md) |
 | `one-thread` | [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `one-thread-more` | [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
@@ -1719,6 +1758,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md), [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `order-42` | [witnesses-on-demand](decisions/witnesses-on-demand.md) |
 | `other-sets-edit-keeps-time-unchecked` | [other-sets-edit-keeps-time-unchecked](bugs/gaps/other-sets-edit-keeps-time-unchecked.md) |
+| `outage-flagged-restart` | [gaps-after-an-outage](decisions/gaps-after-an-outage.md) |
+| `outage-flagged-restore` | [gaps-after-an-outage](decisions/gaps-after-an-outage.md) |
 | `outside-1` | [outside-1-waits-for-a-send](bugs/services/outside-1-waits-for-a-send.md) |
 | `outside-2` | [outside-2-time-out-response](bugs/services/outside-2-time-out-response.md) |
 | `outside-3` | [outside-3-guava-futures](bugs/services/outside-3-guava-futures.md) |
@@ -1800,7 +1841,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
-| `pipeline-with-no-join-is-unchecked` | [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [joins-through-shared-state](decisions/joins-through-shared-state.md) |
+| `pipeline-with-no-join-is-unchecked` | [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [joins-through-shared-state](decisions/joins-through-shared-state.md), [short-path-for-pipelines](decisions/short-path-for-pipelines.md) |
 | `plugin-loses-the-writer` | [plugin-loses-the-writer](bugs/stores/plugin-loses-the-writer.md) |
 | `polled-future` | [polled-future](bugs/futures/polled-future.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
@@ -1837,6 +1878,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `record-omits-a-field-read-anew` | [record-omits-a-field-read-anew](bugs/security/record-omits-a-field-read-anew.md) |
 | `recovered-delivery-loses-its-cause` | [recovered-delivery-loses-its-cause](bugs/actors/recovered-delivery-loses-its-cause.md) |
 | `recovered-event-was-never-persisted` | [recovered-event-was-never-persisted](bugs/services/recovered-event-was-never-persisted.md) |
+| `recovery-overtakes-its-confirmation` | [recovery-overtakes-its-confirmation](bugs/services/recovery-overtakes-its-confirmation.md) |
 | `recovery-undoes-a-revocation` | [recovery-undoes-a-revocation](bugs/recovery/recovery-undoes-a-revocation.md) |
 | `refused-agent-hides-a-race` | [refused-agent-hides-a-race](bugs/upgrades/refused-agent-hides-a-race.md) |
 | `relay-1` | [relay-1-stash-behind-an-interceptor](bugs/actors/relay-1-stash-behind-an-interceptor.md) |
@@ -1855,7 +1897,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `restart-in-a-long-mailbox` | [restart-in-a-long-mailbox](bugs/overload/restart-in-a-long-mailbox.md) |
 | `restore-forgets-an-unjoined-container` | [witness-misses-unjoined-containers](bugs/gaps/witness-misses-unjoined-containers.md) |
 | `restore-undoes-a-revocation` | [restore-undoes-a-revocation](bugs/security/restore-undoes-a-revocation.md) |
-| `restore-undoes-a-tools-revocation` | [restore-undoes-a-revocation](bugs/security/restore-undoes-a-revocation.md) |
+| `restore-undoes-a-tools-revocation` | [restore-undoes-a-tools-revocation](bugs/security/restore-undoes-a-tools-revocation.md) |
+| `restore-undoes-anothers-revocation` | [restore-undoes-a-tools-revocation](bugs/security/restore-undoes-a-tools-revocation.md) |
 | `retention-hides-an-unjoined-container` | [witness-misses-unjoined-containers](bugs/gaps/witness-misses-unjoined-containers.md) |
 | `retention-undoes-a-later-limit` | [retention-undoes-a-later-limit](bugs/clients/retention-undoes-a-later-limit.md) |
 | `retry-1` | [retry-1-stashed-kafka-record](bugs/services/retry-1-stashed-kafka-record.md) |
@@ -1928,7 +1971,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-5000000404528` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000501943` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000704575` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
-| `seed-7160200001662` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-7160200001662` | [archive-answer-hides-a-recent-write](bugs/gaps/archive-answer-hides-a-recent-write.md) |
+| `seed-7160200300159` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-7180100001391` | [count-that-waits-beside-another](bugs/rules/count-that-waits-beside-another.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
@@ -1951,7 +1995,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `services-own-queue` | [every-find-monitors](decisions/every-find-monitors.md) |
-| `services-replay` | [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `services-replay` | [services-replay](bugs/gaps/services-replay.md) |
 | `services-stream` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-third-party` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `services-traced` | [every-find-monitors](decisions/every-find-monitors.md) |
@@ -2053,6 +2097,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `trial-forgets-a-peer-with-no-agent` | [trial-forgets-a-peer-with-no-agent](bugs/rules/trial-forgets-a-peer-with-no-agent.md) |
 | `trial-forgets-the-fifth-outage` | [trial-forgets-the-fifth-outage](bugs/rules/trial-forgets-the-fifth-outage.md) |
 | `trial-misses-a-handler-that-hangs` | [trial-misses-a-handler-that-hangs](bugs/agent/trial-misses-a-handler-that-hangs.md) |
+| `trial-misses-a-hung-handler-with-no-key` | [trial-misses-a-hung-handler-with-no-key](bugs/agent/trial-misses-a-hung-handler-with-no-key.md) |
 | `trial-trusts-a-class-that-no-jvm-has` | [trial-trusts-a-class-that-no-jvm-has](bugs/rules/trial-trusts-a-class-that-no-jvm-has.md) |
 | `turn-1` | [turn-1-lone-monitor-removed-early](bugs/membership/turn-1-lone-monitor-removed-early.md) |
 | `turn-2` | [turn-2-starved-restart](bugs/overload/turn-2-starved-restart.md) |
