@@ -10,18 +10,19 @@ backlog does not drain. CONTROL=1 leaves out what is done to the monitors, and `
 import json
 import re
 import sys
+from typing import Any
 
 
 sys.dont_write_bytecode = True
-from harness.script import CONTROL, say
-from harness.setups.overload import rules
-from stressed import Stressed, setting
+from harness.script import CONTROL, say  # type: ignore[import]
+from harness.setups.overload import rules  # type: ignore[import]
+from stressed import Stressed, setting  # type: ignore[import]
 
 SHAPE, RATE, CORES = sys.argv[1], setting("RATE", 40_000), setting("CORES", 3)
 BURST = f"--burst {setting('BURST', 10)} --burst-start 10 --burst-seconds 20"
 
 
-def plan(c):
+def plan(c: Any) -> Any:
     """The simulator's options, the rules, and what happens at which second."""
     squeezes = [
         step

@@ -45,7 +45,7 @@ These are from the second and third runs, with [a patch](../../experiments/burst
 
 | Found | Now |
 |---|---|
-| Of twelve partitions, one monitor took four and two took none. With ten on eight threads it was the last in each run | `PartitionOrder` counts what each would inherit from both. The most is one over an even share |
+| Of twelve partitions, one monitor took four and two took none. With ten on eight threads it caught up 7 s after one that took a single partition | `PartitionOrder` counts what each would inherit from both. The most is one over an even share |
 | Each search first waited up to 1 s for the archive to write the burst's spare copies | [Their keys are sifted on the heap](the-burst-and-the-disk.md#two-killed-on-one-machine) |
 | With an untouched heap, linking a slice took up to 5.4 s. Then the three voters lost touch, and sent all agents away | More is [taken ahead](memory-ahead-of-a-burst.md). That needs over a minute on these machines, so the last run still failed |
 
@@ -53,6 +53,6 @@ We guessed that late questions cost too much here too. Answering was 2% of the p
 
 ## What stands in the way
 
-- **A takeover uses 8 of the 10 s** before anything goes wrong, so one slow machine is enough. The two worse runs with a touched heap had hosts that withheld 2.5 cores or more.
+- **A takeover uses 8 of the 10 s** before anything goes wrong, so one slow machine is enough. Of the new builds with a touched heap, the two worst runs had hosts that withheld 2.5 cores or more.
 - Half of that is the checkpoint's age and linking again. Linking one slice on several threads would save about 2 s, and is not built.
 - Memory that was never touched.
