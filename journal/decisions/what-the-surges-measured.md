@@ -143,3 +143,18 @@ In `restart`, 349 of 1,843 violations had neither within 10 s, and 5 had no repo
 ## Who goes first
 
 The two patches of that look have [an entry of their own](who-goes-first.md).
+
+## At the rates of a capacity of 1.4 million
+
+One run each with seed 8831 and `CAPACITY=1400000`, two or three side by side on 8 cores each of a machine of 32. The linter ran beside the new build's, and the end of one of those beside 0.8.0's. All were verified, with nothing false or missed.
+
+| Percent reported in time | 0.8.0 | 592851e5e | Target |
+|---|---|---|---|
+| `two-killed` | 6.0 | 2.5 | 99 |
+| `half-speed` | 2.8 | 0 | 99 |
+| `goodput` | Not run | 5.4; the last report 76 s after the burst | 50 |
+
+**All three are missed by far, and nothing was changed for them.** Single runs this low tell the builds apart no better than chance. Three pairs of runs on a quiet machine were lost: we had put four benchmarks into each, and all passed their limit of time before printing anything.
+
+**What stands in the way:** five monitors at 40% are two cores, so these rates need 700,000 messages a core-second. [A steady load](a-steady-load.md) gives about 600,000 on free cores, where the costs that go by the clock are spread over more messages.
+Here five whole cores were 6 to 8 s behind at 980,000 a second, before any throttling. Throttled and past their limit, the monitors of `half-speed` then linked only 120,000 to 240,000 a second, and linking and judging had a quarter of their time.
