@@ -110,3 +110,14 @@ That was one run on four cores of a crowded machine, where the same linking take
 - **Linking and visits are instructions, spread thin.** No method has over 7% of the linker, and the visits are as flat. No option of the JVM moved either beyond the noise.
 
 With no cost by the clock and no compilers, a message would still take about 1,180 ns. So a million needs a longer delay, and also a design that does less for each record. We found none that keeps every answer.
+
+## All together
+
+`bench/monitors 1500000 400 75`, in turn on an otherwise idle machine of 32 cores. Every run that ended had all its violations in time, no gap, and a p99 of 1.4 to 1.5 s.
+
+| Messages a monitor core-second | Seed 8851 | 8852 | 8853 |
+|---|---|---|---|
+| 92d3b95e8 | 458,954 | 563,574 | 609,699 |
+| 592851e5e | 465,849 | 767,399 | Cut off by our limit of time |
+
+The machine's speed drifted by more than the changes should gain, so no gain is proved.

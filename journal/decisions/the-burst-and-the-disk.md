@@ -59,7 +59,9 @@ The log now takes up to a quarter of the heap's size where the machine has room,
 | On a new machine, 15 to 21% of the cores in the kernel, the sockets' share up by a third, and `told` at 8.9 s | The thread that reads from the peers was the first to touch the log's new memory | It is [taken ahead](memory-ahead-of-a-burst.md), like the heap. The next first run on a new machine had 7.5 s |
 | 10 s after a burst that had gone well, syncs of 0.9 s, the ledger 5.6 s behind, and partitions moved | Spare copies stopped waiting at an age of 40 s or at 260 MB of keys, and five archives then wrote all at once. Any question to the archive did the same | They wait for up to 80 s and 420 MB, and only a question about spare copies ends that. So they are written only while `checkedThrough` is under 2 s old |
 
-The second was not measured by itself. [Performance](../../docs/performance.md#the-burst) has the result of all together.
+The second was not measured by itself. With all together, [three runs of three](../../docs/performance.md#the-burst) had every report in time, and no linker or `slices` thread among the longest waits. The host withheld 287 core-seconds in 0.8.0's first run, which was its best, and under 14 in the others.
+
+**The second is only partly cured.** In all three runs the ledger was 3 to 4 s behind about 10 s after the burst, with syncs of up to 1.3 s. In two, partitions then moved and gaps opened, and the longest answer took 8.8 s. We did not trace whose writes those were.
 
 ## Wrong guesses
 
