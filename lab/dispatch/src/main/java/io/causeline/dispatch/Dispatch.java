@@ -209,7 +209,9 @@ public final class Dispatch implements Callable<Integer> {
     }
     boolean handsOver = handOverSecond != null && !isSuccessor();
     // As in a real deploy, a member leaves only once the one that replaces it is ready.
-    while (handsOver && !isUp(Cluster.get(system), members.get(index + founderCount()))) {
+    while (handsOver
+        && !Cluster.get(system).isTerminated()
+        && !isUp(Cluster.get(system), members.get(index + founderCount()))) {
       Thread.sleep(100);
     }
     if (leave || handsOver) {

@@ -60,7 +60,7 @@ final class Site {
           localActors.put(Kind.GATEWAY, context.spawn(actor(Kind.GATEWAY, index), name(index)));
           localActors.put(Kind.PRINTER, context.spawn(Behaviors.stopped(), "printer"));
           if (truth != null) {
-            context.spawn(LostLetters.loggedTo(truth), "lost-letters");
+            LostLetters.log(context.getSystem(), truth);
           }
           startRegions(context.getSystem());
           return Behaviors.empty();
