@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Adds up an {@link Outcome}. For one thread. */
 final class Tally {
-  private static final int DETAILS_PER_KIND = 5;
+  private static final int DETAILS_PER_KIND = Integer.getInteger("verify.details", 5);
 
   long triggers;
   long unchecked;
