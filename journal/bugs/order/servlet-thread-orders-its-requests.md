@@ -21,6 +21,8 @@ Three things keep what was right before:
 - Each task still follows the thread that started its own, so a request comes after the application's start. An actor that happened to need the thread first is left out.
 - Whoever joins the thread comes after all its tasks.
 
+The application's own tasks on such pools have since been [followed](task-on-a-servers-pool.md).
+
 **Left.** A server that reads a connection's next request within the same task, because it has arrived already, keeps the two on one strand. So does a loop that calls no `Runnable`, such as a broker's consumer.
 
 **Tests.** `unlisted-ownPool-*` in `LibrariesIT.strangersStayStrangers`, seen failing; `lab/finds/run servlet-thread-orders-its-requests`.

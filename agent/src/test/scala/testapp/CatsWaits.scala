@@ -72,23 +72,24 @@ final class CatsWaits(shared: Shared) extends FiberWaits[IO[Any]](shared, "cats"
 
   override def playAll(): Unit = {
     super.playAll()
-    val ends = List[(String, (F, F) => F)](
-      "supervisor" -> ((child, meanwhile) => Supervisor[IO](await = false).use(it => all(it.supervise(child), meanwhile))),
-      "failedSupervisor" -> ((child, meanwhile) =>
-        Supervisor[IO](await = true).use(it => all(it.supervise(child), meanwhile, IO.raiseError(new IllegalStateException))).attempt),
-      "background" -> ((child, meanwhile) => child.background.use(_ => meanwhile)),
-      "cancel" -> ((child, meanwhile) => child.start.flatMap(fiber => all(meanwhile, IO.defer(fiber.cancel)))))
+    def outlive(fiber: FiberIO[Any]) = untilEnded(IO.defer(fiber.join))
+    val ends = List[(String, F => F)](
+      "supervisor" -> (child => Supervisor[IO](await = false).use(it => it.supervise(child).flatMap(outlive))),
+      "failedSupervisor" -> (child =>
+        Supervisor[IO](await = true).use(it => all(it.supervise(child).flatMap(outlive), IO.raiseError(new IllegalStateException))).attempt),
+      "background" -> (child => child.background.use(untilEnded)),
+      "cancel" -> (child => child.start.flatMap(fiber => all(outlive(fiber), IO.defer(fiber.cancel)))))
     val promises = List[(String, () => (F, F))](
       "deferred" -> { () => val it = Deferred.unsafe[IO, Int]; (it.get, it.complete(1)) },
       "future" -> { () => val it = scala.concurrent.Promise[Int](); (IO.fromFutureCancelable(IO((it.future, IO.unit))), IO(it.success(1))) })
-    val joins = List[(String, (F, F) => F)](
-      "awaitingSupervisor" -> ((child, meanwhile) => Supervisor[IO](await = true).use(it => all(it.supervise(child), meanwhile))),
-      "joinedBackground" -> ((child, meanwhile) => child.background.use(all(meanwhile, _))),
-      "cancelAndJoin" -> ((child, meanwhile) => child.start.flatMap(fiber => all(meanwhile, fiber.cancel, IO.defer(fiber.join)))))
+    val joins = List[(String, F => F)](
+      "awaitingSupervisor" -> (child => Supervisor[IO](await = true).use(it => it.supervise(child).flatMap(outlive))),
+      "joinedBackground" -> (child => child.background.use(outcome => all(untilEnded(outcome), outcome))),
+      "cancelAndJoin" -> (child => child.start.flatMap(fiber => all(outlive(fiber), fiber.cancel, IO.defer(fiber.join)))))
     for ((name, end) <- ends ++ joins; (kind, promise) <- promises) forgetJoin(s"$name-$kind", end, promise, joins.exists(_._1 == name))
     val pairs = List[(String, F => F)]("timeout" -> (_.timeout(1.minute)), "both" -> (IO.both(_, sleep(1))), "par" -> (List(IO.unit, _, IO.unit).parSequence))
     for ((name, end) <- ends.filter(end => Set("supervisor", "background")(end._1)); (pair, wrap) <- pairs)
-      forgetJoin(s"$name-$pair", (child, meanwhile) => end(wrap(child), meanwhile), promises.head._2)
+      forgetJoin(s"$name-$pair", wrap.andThen(end), promises.head._2)
     shared.play("cats-cancelThatIsNeverRun") {
       val heard = new Marks(shared)
       val child = shared.step(IO(heard.add()).start.unsafeRunSync())

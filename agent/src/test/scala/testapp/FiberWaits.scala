@@ -40,19 +40,26 @@ abstract class FiberWaits[F](shared: Shared, library: String) {
     if (used.forall(_.isFollowed)) Claims.hasKnownPast(after, true)
   }
 
+  /** Blocks until a stranger has run this wait for a fiber's end. The semaphore orders nothing. */
+  protected def untilEnded(await: F): F = blocking {
+    val ended = new Semaphore(0)
+    shared.withNoPast { launch(all(await, blocking(ended.release()))); true }
+    ended.acquire()
+  }
+
   /**
    * An end that would interrupt a child that is still waiting, unless it cannot be interrupted. Here the child has ended before.
    *
-   * @param end starts the child, runs the other effect, and then ends
+   * @param end starts the child, calls `untilEnded` for it, and then ends
    * @param promise makes an effect that waits, and one that ends that wait
    * @param joins whether the end joins the child after all
    */
-  protected def forgetJoin(name: String, end: (F, F) => F, promise: () => (F, F), joins: Boolean = false): Unit =
+  protected def forgetJoin(name: String, end: F => F, promise: () => (F, F), joins: Boolean = false): Unit =
     for (isSure <- List(false, true)) shared.play(s"$library-forgottenJoin-$name-$isSure") {
-      val (heard, ended) = (new Marks(shared), new Semaphore(0))
+      val heard = new Marks(shared)
       val (answer, give) = promise()
-      val await = all(blocking(heard.add()), answer, blocking(shared.mark()), blocking(ended.release()))
-      shared.step(launch(all(end(if (isSure) uncancelable(await) else await, all(blocking(ended.acquire()), sleep(200))), blocking(heard.add()))))
+      val await = all(blocking(heard.add()), answer, blocking(shared.mark()))
+      shared.step(launch(all(end(if (isSure) uncancelable(await) else await), blocking(heard.add()))))
       val asked = heard.next()
       val answered = shared.step { val note = shared.mark(); launch(give); note }
       val after = heard.next()

@@ -23,6 +23,7 @@ final class OneThreadScenes(shared: Shared) {
     "scheduled" -> (() => Executors.newSingleThreadScheduledExecutor()),
     "endlessQueue" -> (() => new ThreadPoolExecutor(1, 4, 1, TimeUnit.SECONDS, new LinkedBlockingQueue)),
     "dispatcher" -> (() => system.dispatchers.lookup("one-thread")),
+    "affinity" -> (() => system.dispatchers.lookup("affinity-of-one")),
     "reflected" -> (() => classOf[Executors].getMethod("newSingleThreadExecutor").invoke(null).asInstanceOf[Executor]),
     "timer" -> (() => onTimer))
 
@@ -45,6 +46,21 @@ final class OneThreadScenes(shared: Shared) {
       val last = heard.next()
       List(first -> ofARoot, ofARoot -> last, beforeSilent -> last).foreach { case (one, next) => Claims.precedes(one, next) }
       Claims.causes(asked, last)
+    }
+    for ((name, make) <- executors if name != "timer") play(s"oneThread-$name-identity") {
+      val executor = make()
+      step(executor.execute(() => heard.add()))
+      val (first, reply) = (heard.next(), new CompletableFuture[String])
+      val asked = request(reply.thenApplyAsync(java.util.function.Function.identity[String], executor).thenRunAsync(() => heard.add()))
+      withNoPast(reply.complete(""))
+      val last = heard.next()
+      Claims.precedes(first, last)
+      Claims.causes(asked, last)
+    }
+    play("oneThread-affinityOfTwo") {
+      val pool = system.dispatchers.lookup("affinity")
+      val notes = List.fill(4)(withNoPast { pool.execute(() => heard.add()); heard.next() })
+      for (List(one, next) <- notes.combinations(2)) Claims.notBefore(one, next)
     }
     play("oneThread-afterAThrow") {
       val executor = Executors.newSingleThreadExecutor { worker =>

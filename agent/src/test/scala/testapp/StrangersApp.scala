@@ -3,17 +3,19 @@ package testapp
 import cats.effect.IO
 import cats.effect.unsafe.implicits.global
 import com.google.common.util.concurrent.{Futures, MoreExecutors}
+import io.netty.util.concurrent.{DefaultEventExecutor, DefaultEventExecutorGroup}
 import io.reactivex.rxjava3.core.{Completable, Observable}
 import io.reactivex.rxjava3.schedulers.{Schedulers => Rx}
 import io.smallrye.mutiny.Uni
 import java.time.Duration.ofMillis
 import java.util.concurrent.TimeUnit.MILLISECONDS
-import java.util.concurrent.{CompletableFuture, Executors, LinkedBlockingQueue}
+import java.util.concurrent.{Callable, CompletableFuture, Executor, Executors, LinkedBlockingQueue}
 import org.apache.pekko.actor.ActorSystem
 import reactor.core.publisher.{Flux, Mono}
 import reactor.core.scheduler.Schedulers
 import scala.concurrent.duration.DurationInt
 import scala.concurrent.{Await, ExecutionContext, Future}
+import scala.sys.process.{Process, ProcessLogger}
 import scala.util.Random
 import testlibrary.web.Filters
 import testlibrary.{Dispatchers, OwnPool}
@@ -32,6 +34,8 @@ object StrangersApp {
   private def reactor(name: String, pause: => Flux[_]) = Hop(s"reactor-$name")(work => pause.subscribe(_ => work.run()))
   private def rx(name: String, pause: => Completable) = Hop(s"rx3-$name")(work => pause.subscribe(() => work.run()))
   private lazy val guavas = MoreExecutors.listeningDecorator(Executors.newScheduledThreadPool(2))
+  private var ownPool, ownLoop: OwnPool = _
+  private lazy val nettys = new DefaultEventExecutorGroup(2)
 
   /** No library is used before its first flow, so that flow's code runs the static initialisers. */
   private def hops(system: ActorSystem) = Vector(
@@ -66,10 +70,19 @@ object StrangersApp {
     Hop("unlisted-clock", isFollowed = false)(Dispatchers.onClock),
     Hop("unlisted-timer", isFollowed = false)(Dispatchers.onTimer),
     Hop("unlisted-inTurn", isFollowed = false)(Dispatchers.inTurn),
-    Hop("unlisted-call", isFollowed = false)(Dispatchers.call))
+    Hop("unlisted-call", isFollowed = false)(Dispatchers.call),
+    Hop("unlisted-ownPool")(ownPool.execute(_)),
+    Hop("unlisted-ownLoop", isFollowed = false)(ownLoop.execute(_)),
+    Hop("netty-execute", isFollowed = false)(nettys.execute(_)),
+    Hop("netty-call", isFollowed = false)(work => nettys.submit((() => work.run()): Callable[Unit])),
+    Hop("netty-schedule", isFollowed = false)(nettys.schedule(_, 1, MILLISECONDS)),
+    Hop("affinity")(system.dispatchers.lookup("affinity").execute(_)),
+    Hop("process")(work => Process("echo line").run(ProcessLogger(_ => work.run()))))
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val shared = new Shared(ActorSystem("strangers", Scene.config("")))
+    ownPool = shared.withNoPast(new OwnPool(2))
+    ownLoop = shared.withNoPast(new OwnPool(1))
     val all = hops(shared.system)
     val random = new Random(1)
     val routes = all.map(List(_)) ++ List.fill(Integer.getInteger("programs.drawn").intValue)(List.fill(2 + random.nextInt(2))(all(random.nextInt(all.size))))
@@ -91,8 +104,58 @@ object StrangersApp {
       }
     }
     keepsItsOwnOrder(shared)
+    followsGivers(shared)
     servesRequests(shared)
     keepsItsOwnBooks(shared)
+  }
+
+  /** The application's tasks on pools that have loops of their own. */
+  private def followsGivers(shared: Shared): Unit = {
+    val heard = new Marks(shared)
+    def own(threads: Int) = () => shared.withNoPast(new OwnPool(threads))
+    val loops = List[(String, () => Executor)]("unlisted" -> own(1), "netty" -> (() => new DefaultEventExecutor))
+    val pools = List[(String, () => Executor)]("unlisted-pool" -> own(2), "netty-group" -> (() => new DefaultEventExecutorGroup(2)))
+    for ((name, make) <- loops ++ pools) {
+      shared.play(s"$name-causedByItsGiver") {
+        val pool = make()
+        Claims.causes(shared.request(pool.execute(() => heard.add())), heard.next())
+      }
+      shared.play(s"$name-oneTaskOfTwoGivers") {
+        val (pool, task) = (make(), (() => heard.add()): Runnable)
+        val runs = List.fill(2)((shared.step { val note = shared.mark(); pool.execute(task); note }, heard.next()))
+        runs.foreach { case (gave, ran) => Claims.mayBeBefore(gave, ran) }
+        Claims.notBefore(runs.head._1, runs.last._2)
+      }
+    }
+    for ((name, make) <- loops) {
+      def give(loop: Executor) = loop.execute(() => heard.add())
+      shared.play(s"$name-tasksOfOneGiver") {
+        val loop = make()
+        shared.step { give(loop); give(loop) }
+        Claims.precedes(heard.next(), heard.next())
+      }
+      shared.play(s"$name-tasksOfRoots") {
+        val loop = make()
+        for (_ <- 1 to 2) shared.withNoPast { give(loop); true }
+        Claims.precedes(heard.next(), heard.next())
+      }
+      shared.play(s"$name-rootsAndActors") {
+        val loop = make()
+        val before = shared.withNoPast { give(loop); heard.next() }
+        val gave = shared.step { val note = shared.mark(); give(loop); note }
+        val (actors, after) = (heard.next(), shared.withNoPast { give(loop); heard.next() })
+        Claims.mayBeBefore(before, actors)
+        Claims.mayBeBefore(actors, after)
+        Claims.notBefore(gave, after)
+      }
+    }
+    shared.play("netty-periodic") {
+      val runs = new java.util.concurrent.atomic.AtomicInteger
+      val gave = shared.step { val note = shared.mark(); nettys.scheduleAtFixedRate(() => if (runs.incrementAndGet() <= 2) heard.add(), 0, 5, MILLISECONDS); note }
+      val first = heard.next()
+      Claims.before(gave, first)
+      Claims.precedes(first, heard.next())
+    }
   }
 
   /** The requests on a library's own pool come from outside. */
@@ -127,6 +190,7 @@ object StrangersApp {
     val (newThread, loop) = (Rx.newThread.createWorker(), shared.withNoPast(new OwnPool(1)))
     val (parallel, elastic) = (Schedulers.newParallel("one", 1), Schedulers.newBoundedElastic(1, 9, "one"))
     val (mixed, delays) = (Rx.computation.createWorker(), Iterator(false, true))
+    val nettysLoop = new DefaultEventExecutor
     val serial = List(
       Hop("reactor-worker")(reactors.schedule(_)),
       Hop("reactor-single")(Schedulers.single.schedule(_)),
@@ -136,7 +200,8 @@ object StrangersApp {
       Hop("rx3-workerWithDelays")(work => if (delays.next()) mixed.schedule(work, 1, MILLISECONDS) else mixed.schedule(work)),
       Hop("rx3-newThread")(newThread.schedule(_)),
       Hop("rx3-single")(Rx.single.scheduleDirect(_)),
-      Hop("unlisted-eventLoop")(loop.execute),
+      Hop("netty-loop")(nettysLoop.execute),
+      Hop("unlisted-eventLoop", isFollowed = false)(loop.execute),
       Hop("unlisted-serial", isFollowed = false)(Dispatchers.onClock))
     for (hop <- serial) shared.play(hop.name) {
       val heard = new Marks(shared)

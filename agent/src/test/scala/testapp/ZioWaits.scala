@@ -1,6 +1,6 @@
 package testapp
 
-import java.util.concurrent.CompletableFuture
+import java.util.concurrent.{CompletableFuture, LinkedBlockingQueue}
 import zio._
 
 final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio") {
@@ -79,21 +79,26 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
   /** These ends would interrupt a child that is still waiting, unless it cannot be interrupted. */
   override def playAll(): Unit = {
     super.playAll()
-    val ends = List[(String, (F, F) => F)](
-      "parent" -> ((child, meanwhile) => all(child.fork, meanwhile).fork.flatMap(_.join)),
-      "grandparent" -> ((child, meanwhile) => all(all(child.fork, meanwhile).fork, sleep(60)).fork.flatMap(_.join)),
-      "scope" -> ((child, meanwhile) => Scope.make.flatMap(scope => all(child.forkIn(scope), meanwhile, scope.close(Exit.unit)))))
+    def outlive(fiber: Fiber[Throwable, Any]) = untilEnded(ZIO.suspend(fiber.await))
+    val ends = List[(String, F => F)](
+      "parent" -> (_.fork.flatMap(outlive).fork.flatMap(_.join)),
+      "grandparent" -> { child =>
+        val forked = new LinkedBlockingQueue[Fiber[Throwable, Any]]
+        val parent = all(child.fork.map(forked.add), ZIO.never)
+        all(parent.fork, ZIO.attemptBlocking(forked.take()).flatMap(outlive)).fork.flatMap(_.join)
+      },
+      "scope" -> (child => Scope.make.flatMap(scope => all(child.forkIn(scope).flatMap(outlive), scope.close(Exit.unit)))))
     def promise() = {
       val answer = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(Promise.make[Nothing, Int]).getOrThrow())
       (answer.await, answer.succeed(1))
     }
-    for ((name, end) <- ends) forgetJoin(name, (child, meanwhile) => end(child.ensuring(ZIO.unit), meanwhile), () => promise())
+    for ((name, end) <- ends) forgetJoin(name, child => end(child.ensuring(ZIO.unit)), () => promise())
     val pairs = List[(String, F => F)]("timeout" -> (_.timeout(Duration.fromSeconds(60))), "joined" -> (_.fork.flatMap(_.join)),
       // On the side's own thread, its parent joins it before it has ended.
       "slowSide" -> (_.zipWithPar(ZIO.attempt(()))((_, _) => ()).onExecutor(Executor.fromJavaExecutor(_.run()))),
       "zipPar" -> (_.zipWithPar(sleep(1))((_, _) => ())), "foreachPar" -> (child => ZIO.foreachPar(List(ZIO.unit, child))(identity)))
     for ((name, end) <- List(ends.head, ends.last); (pair, wrap) <- pairs)
-      forgetJoin(s"$name-$pair", (child, meanwhile) => end(wrap(child), meanwhile), () => promise())
+      forgetJoin(s"$name-$pair", wrap.andThen(end), () => promise())
     for ((name, make) <- List("sequential" -> Scope.make, "parallel" -> Scope.parallel); joins <- List(false, true))
       shared.play(s"zio-forgottenJoin-quickChild-$name-$joins") {
         val heard = new Marks(shared)
@@ -122,10 +127,10 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
       ("uninterruptible", true, ZIO.fromCompletableFuture(_).uninterruptible),
       ("blocking", true, answer => blocking(answer.get())))
     for ((name, isSure, await) <- quickWaits) shared.play(s"zio-forgottenJoin-quick-$name") {
-      val (heard, ended, answer) = (new Marks(shared), new java.util.concurrent.Semaphore(0), new CompletableFuture[Int])
+      val (heard, answer) = (new Marks(shared), new CompletableFuture[Int])
       val answered = shared.step { val note = shared.mark(); answer.complete(1); note }
-      val child = all(ZIO.attempt(shared.mark()), await(answer), ZIO.attempt(ended.release()))
-      shared.step(launch(all(ends.head._2(child, all(blocking(ended.acquire()), sleep(30))), blocking(heard.add()))))
+      val child = all(ZIO.attempt(shared.mark()), await(answer))
+      shared.step(launch(all(ends.head._2(child), blocking(heard.add()))))
       if (isSure) Claims.before(answered, heard.next()) else Claims.notBefore(answered, heard.next())
     }
   }

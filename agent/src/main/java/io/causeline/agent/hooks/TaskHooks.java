@@ -6,6 +6,7 @@ import io.causeline.agent.trace.core.BareRuns;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.SetUp;
 import io.causeline.agent.trace.core.Threads;
 import io.causeline.agent.trace.tasks.Parts;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Tasks on their way through the JDK's executors and the framework's dispatchers. */
 public final class TaskHooks {
   private static final String INVOCATION = "dispatch.TaskInvocation";
+  private static final String AFFINITY = "dispatch.affinity.AffinityPool";
   private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
   private static final String PER_TASK = "java.util.concurrent.ThreadPerTaskExecutor";
   private static final String FORK_POOL = "java.util.concurrent.ForkJoinPool";
@@ -58,6 +60,29 @@ public final class TaskHooks {
     @OnMethodExit(onThrow = true)
     public static void exit(@Enter @Nullable Frame frame) {
       Continuation.end(frame);
+    }
+  }
+
+  @Hook(in = AFFINITY, method = Hook.CONSTRUCTOR)
+  public static final class NewAffinityPool {
+    @OnMethodExit
+    public static void exit(@This Object pool, @Argument(1) int threads) {
+      if (threads == 1) {
+        OneThread.registerSerial(pool);
+      }
+    }
+  }
+
+  @Hook(in = AFFINITY + "$AffinityPoolWorker", method = "*", at = "Runnable.run")
+  public static final class RunOnAffinityPool {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object task, @FieldValue("$outer") Object pool) {
+      Tasks.beginDispatched(pool, task);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit() {
+      Frames.withLane().startAfresh();
     }
   }
 

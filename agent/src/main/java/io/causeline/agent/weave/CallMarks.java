@@ -2,6 +2,7 @@ package io.causeline.agent.weave;
 
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -34,23 +35,30 @@ final class CallMarks {
       if (!namesAny(reader, isOwner, methods)) {
         return null;
       }
-      ClassNode type = new ClassNode();
-      reader.accept(type, ClassReader.EXPAND_FRAMES);
-      for (MethodNode method : type.methods) {
-        for (AbstractInsnNode step : method.instructions.toArray()) {
-          if (step instanceof MethodInsnNode call
-              && isOwner.test(call.owner)
-              && methods.contains(call.name + call.desc)) {
-            mark.accept(method, call);
-          }
-        }
-      }
-      ClassWriter writer = new ClassWriter(reader, 0);
-      type.accept(writer);
-      return writer.toByteArray();
+      return change(
+          reader,
+          method -> {
+            for (AbstractInsnNode step : method.instructions.toArray()) {
+              if (step instanceof MethodInsnNode call
+                  && isOwner.test(call.owner)
+                  && methods.contains(call.name + call.desc)) {
+                mark.accept(method, call);
+              }
+            }
+          });
     } catch (RuntimeException tooNewOrTooLarge) {
       return null;
     }
+  }
+
+  /** The class with each of its methods changed. */
+  static byte[] change(ClassReader reader, Consumer<MethodNode> change) {
+    ClassNode type = new ClassNode();
+    reader.accept(type, ClassReader.EXPAND_FRAMES);
+    type.methods.forEach(change);
+    ClassWriter writer = new ClassWriter(reader, 0);
+    type.accept(writer);
+    return writer.toByteArray();
   }
 
   /** It reads only the constants. */

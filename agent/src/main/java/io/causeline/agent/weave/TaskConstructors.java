@@ -18,9 +18,6 @@ import org.objectweb.asm.Type;
  * field, method or branch. A class that it cannot read loads unchanged.
  */
 public final class TaskConstructors extends Transformer {
-  private static final List<String> TASKS =
-      List.of("java/lang/Runnable", "java/util/concurrent/Callable");
-
   private TaskConstructors() {}
 
   /** See {@link SendingCalls#install}. */
@@ -36,7 +33,7 @@ public final class TaskConstructors extends Transformer {
     }
     try {
       ClassReader reader = new ClassReader(bytes);
-      if (Collections.disjoint(TASKS, List.of(reader.getInterfaces()))) {
+      if (Collections.disjoint(TaskCalls.TASKS, List.of(reader.getInterfaces()))) {
         return null;
       }
       ClassWriter writer = new ClassWriter(reader, 0);

@@ -59,6 +59,10 @@ public final class Authors {
   private static final Pattern IDLE =
       Pattern.compile(".*\\.BehaviorImpl\\$(Empty|Ignore|Same|Stopped|Unhandled)Behavior\\$?");
 
+  /** A builder's behavior, and Scala's empty function. They run no code if they hold none. */
+  private static final Pattern MAY_BE_IDLE =
+      Pattern.compile(".*\\.javadsl\\.BuiltBehavior|scala\\.PartialFunction\\$\\$anon\\$1");
+
   /** Each function in one of these handles some of an actor's messages. */
   private static final List<String> CHOICES =
       List.of("scala.collection.immutable.$colon$colon", "scala.PartialFunction$OrElse");
@@ -121,17 +125,19 @@ public final class Authors {
 
   /** The behavior inside the wrappers, if it is one that runs no code, such as {@code ignore}. */
   public static @Nullable Object idleCoreOf(Object behavior) {
-    return idleCoreOf(behavior, DEPTH_MAX);
+    boolean hasNoHandler =
+        ofHandlers(behavior).isEmpty() && coreOf(behavior, MAY_BE_IDLE, DEPTH_MAX) != null;
+    return hasNoHandler ? behavior : coreOf(behavior, IDLE, DEPTH_MAX);
   }
 
-  private static @Nullable Object idleCoreOf(@Nullable Object code, int depthLeft) {
+  private static @Nullable Object coreOf(@Nullable Object code, Pattern wanted, int depthLeft) {
     if (code == null || depthLeft == 0) {
       return null;
-    } else if (IDLE.matcher(Framework.nameOf(code.getClass())).matches()) {
+    } else if (wanted.matcher(code.getClass().getName()).matches()) {
       return code;
     }
     for (Object inner : partsOf(code)) {
-      Object core = idleCoreOf(inner, depthLeft - 1);
+      Object core = coreOf(inner, wanted, depthLeft - 1);
       if (core != null) {
         return core;
       }

@@ -1,6 +1,8 @@
 package io.causeline.agent.trace.code;
 
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
+import io.causeline.recorder.fields.Supertypes;
 import java.util.List;
 
 /** The libraries that the agent knows, by the beginnings of their classes' names. */
@@ -57,6 +59,13 @@ public final class Libraries {
           "io.causeline.probe.",
           "io.causeline.recorder.");
 
+  private static final ClassFacts<Boolean> KEEPS_ORDER =
+      ClassFacts.from(
+          type ->
+              Supertypes.of(type).stream()
+                  .map(Class::getName)
+                  .anyMatch("io.netty.util.concurrent.OrderedEventExecutor"::equals));
+
   private Libraries() {}
 
   public static boolean isListed(String className) {
@@ -71,7 +80,13 @@ public final class Libraries {
 
   /** Whether it is part of a listed library's pools, which are not the JDK's and have no hooks. */
   public static boolean hasOwnPools(String className) {
-    return className.startsWith("org.eclipse.jetty.util.thread.");
+    return className.startsWith("org.eclipse.jetty.util.thread.")
+        || className.startsWith("io.netty.util.concurrent.");
+  }
+
+  /** Whether such a pool promises to run all its tasks in order. */
+  public static boolean keepsOrder(Class<?> executor) {
+    return KEEPS_ORDER.get(executor);
   }
 
   public static boolean hasFibers(String className) {

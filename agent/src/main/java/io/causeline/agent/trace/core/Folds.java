@@ -5,6 +5,7 @@ import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.base.ThreadNames;
 import io.causeline.recorder.jit.DontInline;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,21 @@ public final class Folds {
       for (Completion send = sends.also; send != null; send = send.also) {
         recorder.waited(context, BuiltIn.COMPLETION, send.record, send.tick);
       }
+      recorder.send(context, BuiltIn.COMPLETION);
+      return new Completion(context.stampId(), context.stampBits(), 0, null, "", null);
+    } finally {
+      context.pop();
+    }
+  }
+
+  /** One send that comes after this one, and is not caused by it. */
+  static Completion after(Completion send) {
+    Recorder recorder = Node.recorder();
+    Context context = Frames.current().context;
+    context.push();
+    try {
+      recorder.thread(context, ThreadNames.current());
+      recorder.waited(context, BuiltIn.COMPLETION, send.record, send.tick);
       recorder.send(context, BuiltIn.COMPLETION);
       return new Completion(context.stampId(), context.stampBits(), 0, null, "", null);
     } finally {

@@ -304,6 +304,13 @@ public final class Frame extends OwnCarrier {
     earlierRun = earlier;
   }
 
+  /** The same once it has begun, so that what it sets up can no longer share an older stamp. */
+  public void followLater(Completion earlier) {
+    followRun(earlier);
+    lastSetUp = null;
+    continuation.bare = false;
+  }
+
   public void followTasks(@Nullable OneThread earlier) {
     stack.noteUse(this);
     earlierTasks = earlier;

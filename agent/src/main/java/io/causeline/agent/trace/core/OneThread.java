@@ -7,6 +7,7 @@ import io.causeline.agent.trace.code.PoolMaker;
 import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.code.Workers;
 import io.causeline.recorder.BuiltIn;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,11 @@ public final class OneThread {
     BY_WORKER.update(other, none -> tasks);
   }
 
+  /** Notes a dispatcher's pool that is not the JDK's, and has one thread. */
+  public static void registerSerial(Object pool) {
+    BY_EXECUTOR.update(pool, none -> new OneThread(null, true));
+  }
+
   /** Notes the thread of a new {@code java.util.Timer}. */
   public static void registerTimer(Object thread) {
     register(thread, true);
@@ -140,11 +146,26 @@ public final class OneThread {
   public void precede(Frame frame) {
     Completion earlier = ended;
     if (earlier != null) {
-      Completion link = isInDoubt ? earlier : Folds.apart(earlier);
+      Completion link = linkTo(earlier);
       Node.recorder().waited(frame.context, BuiltIn.COMPLETION, link.record, link.tick);
       follower = frame;
       followed = earlier;
     }
+  }
+
+  /**
+   * A completion by a task that only hands a value on, and so has no record that follows the
+   * earlier tasks. Whoever waits for it comes after them all the same.
+   */
+  public Completion alsoAfterTasks(Completion handedOn) {
+    Completion earlier = ended;
+    return earlier == null
+        ? handedOn
+        : Objects.requireNonNull(Completion.both(handedOn, Folds.after(linkTo(earlier))));
+  }
+
+  private Completion linkTo(Completion earlier) {
+    return isInDoubt ? earlier : Folds.apart(earlier);
   }
 
   /** Notes that a frame is ending. A task that has left no record passes its giver's past on. */

@@ -73,6 +73,8 @@ public final class Threads {
     return name.startsWith("java.lang.Thread")
         || frame.getDeclaringClass() == Threads.class
         || name.startsWith("io.causeline.agent.hooks.")
+        // These are no pool's: each serves one process, for whoever has started that.
+        || name.startsWith("scala.sys.process.")
         || (Thread.class.isAssignableFrom(frame.getDeclaringClass())
             && frame.getMethodName().equals("start"));
   }

@@ -30,11 +30,7 @@ public final class PeriodicRuns {
   /** Notes that a run begins in what the thread is doing. */
   public PeriodicRuns begin() {
     if (latest != null) {
-      Frame frame = Frames.current().top();
-      frame.followRun(latest);
-      // What this run sets up can no longer share an older stamp.
-      frame.shareSetUp(null);
-      frame.continuation.bare = false;
+      Frames.current().top().followLater(latest);
     }
     return this;
   }

@@ -5,13 +5,16 @@ import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.JdkFutures;
+import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.SetUp;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ public abstract class StageCallback {
     /** It returns a future, for which its own then waits. */
     COMPOSES
   }
+
+  private static final Set<Class<?>> IDENTITIES =
+      Set.of(Function.identity().getClass(), UnaryOperator.identity().getClass());
 
   final Object callback;
   private final SetUp setUp;
@@ -156,6 +162,11 @@ public abstract class StageCallback {
       try {
         if (frame != null) {
           Completion own = Completion.send(frame, result);
+          OneThread executor = frame.stack.oneThread;
+          if (executor != null && IDENTITIES.contains(callback.getClass())) {
+            // It is how an application hops to an executor, whose earlier tasks it then follows.
+            own = executor.alsoAfterTasks(own);
+          }
           note =
               manner == Manner.COMPOSES && result != null
                   ? JdkFutures.composed(own, frame.owner(), result)

@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,8 @@ public final class TaskLoop {
 
     /** The past of the thread that has started this one. */
     @Nullable Completion start;
+
+    final LoneThread lone = new LoneThread();
   }
 
   private TaskLoop() {}
@@ -62,26 +65,75 @@ public final class TaskLoop {
     return NUMBERS.getAndIncrement();
   }
 
-  /** Only woven code calls this, with the object whose method makes the call if there is one. */
-  public static void beforeRun(@Nullable Object runner, int place) {
+  /**
+   * Only woven code calls this, with the object whose method makes the call if there is one. It
+   * then runs what this returns.
+   */
+  public static @Nullable Runnable beforeRun(
+      @Nullable Runnable task, @Nullable Object runner, int place) {
     try {
       Frames stack = Frames.withLane();
-      // The JDK's pools have hooks of their own.
-      if (stack.employer == null && !stack.ofWorker) {
-        enter(stack, runner, place);
+      if (mayBeLoops(stack)) {
+        enter(callsOf(stack), runner, place);
+        return (Runnable) inPlaceOf(task, stack, runner);
       }
     } catch (Throwable failure) {
       Frames.hookFailed(failure);
     }
+    return task;
   }
 
-  private static void enter(Frames stack, @Nullable Object runner, int place) {
-    Calls calls = stack.loops instanceof Calls known ? known : new Calls();
+  /** The same for {@code Callable.call}, which a loop reaches only inside a {@code Runnable}. */
+  public static @Nullable Callable<?> beforeCall(
+      @Nullable Callable<?> task, @Nullable Object runner) {
+    try {
+      Frames stack = Frames.withLane();
+      return mayBeLoops(stack) ? (Callable<?>) inPlaceOf(task, stack, runner) : task;
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+      return task;
+    }
+  }
+
+  /** The JDK's pools have hooks of their own. */
+  private static boolean mayBeLoops(Frames stack) {
+    return stack.employer == null && !stack.ofWorker;
+  }
+
+  private static Calls callsOf(Frames stack) {
+    if (stack.loops instanceof Calls known) {
+      return known;
+    }
+    Calls calls = new Calls();
     stack.loops = calls;
+    return calls;
+  }
+
+  private static @Nullable Object inPlaceOf(
+      @Nullable Object task, Frames stack, @Nullable Object runner) {
+    return task == null || !GivenTask.mayBeOne(task)
+        ? task
+        : GivenTask.inPlaceOf(task, hasSeveralThreads(runner) ? null : callsOf(stack).lone);
+  }
+
+  /** Notes that the running thread is this pool's, and says whether that has had another. */
+  static boolean noteThreadOf(Object pool) {
+    Long thread = Thread.currentThread().getId();
+    Object known = THREADS.get(pool);
+    if (known != SEVERAL && !thread.equals(known)) {
+      known = THREADS.update(pool, old -> old == null ? thread : SEVERAL);
+    }
+    return known == SEVERAL;
+  }
+
+  private static boolean hasSeveralThreads(@Nullable Object runner) {
+    return runner != null && THREADS.get(poolOf(runner)) == SEVERAL;
+  }
+
+  private static void enter(Calls calls, @Nullable Object runner, int place) {
     if (runner != null && !calls.ever.get(place)) {
       calls.ever.set(place);
-      Long thread = Thread.currentThread().getId();
-      THREADS.update(poolOf(runner), old -> old == null || old.equals(thread) ? thread : SEVERAL);
+      noteThreadOf(poolOf(runner));
     }
     int at = calls.open.indexOf(place);
     if (at < 0) {
@@ -89,7 +141,7 @@ public final class TaskLoop {
     } else if (Frames.isThreadIdle()) {
       calls.open.subList(at + 1, calls.open.size()).clear();
     } else if (!calls.own.get(place)) {
-      boolean hasSeveral = runner != null && THREADS.get(poolOf(runner)) == SEVERAL;
+      boolean hasSeveral = hasSeveralThreads(runner);
       // A lone thread, such as an event loop, keeps its order until it has causes to pass on.
       if ((hasSeveral || Frames.current().top().hasJoined) && isInPoolsLoop(calls, place)) {
         calls.open.subList(at + 1, calls.open.size()).clear();

@@ -143,6 +143,19 @@ public final class Tasks {
     }
   }
 
+  /** Begins the next task of a dispatcher's pool that is not the JDK's. It has its own set-up. */
+  public static void beginDispatched(Object pool, Object task) {
+    Frames stack = Frames.withLane();
+    if (stack.employer == null) {
+      stack.employer = new Employer(false, OneThread.of(pool));
+    }
+    OneThread tasks = stack.employer.tasks();
+    if (tasks != null && TaskOrigins.originOfTask(task) != Origin.MAILBOX) {
+      stack.oneThread = tasks;
+      tasks.begin(Frames.current().top());
+    }
+  }
+
   /** Ends whatever the pool's thread was running. The pool accounts for the task that it takes. */
   @DontInline
   public static Frames awaitPooled() {

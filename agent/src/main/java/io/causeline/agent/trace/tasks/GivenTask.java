@@ -1,0 +1,176 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.code.Libraries;
+import io.causeline.agent.trace.code.LibraryTasks;
+import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.Pools;
+import io.causeline.agent.trace.core.SetUp;
+import java.lang.ref.WeakReference;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a task that the application has given to a library's executor with a loop of its own.
+ * The library keeps the task itself. This takes its place only in the call that runs it.
+ */
+public final class GivenTask implements Runnable, Callable<Object> {
+  /**
+   * An executor may pass a task on to another, so nothing tells how many runs are due. A note
+   * therefore lasts as long as its task.
+   */
+  private static final IdentityTable<Note> NOTES = new IdentityTable<>();
+
+  /** For a task that has had several givers. */
+  private static final Note SHARED = new Note(null, 0, new WeakReference<>(null), null);
+
+  /**
+   * @param setUp null if the giver had no past
+   * @param turn the giver's
+   * @param runs null unless the task is periodic
+   */
+  private record Note(
+      @Nullable SetUp setUp,
+      long turn,
+      WeakReference<Object> executor,
+      @Nullable PeriodicRuns runs) {}
+
+  private final Object task;
+  private final Note note;
+
+  /** Null if the executor has had several threads. */
+  private final @Nullable LoneThread lone;
+
+  private @Nullable PeriodicRuns runs;
+
+  private GivenTask(Object task, Note note, @Nullable LoneThread lone) {
+    this.task = task;
+    this.note = note;
+    this.lone = lone;
+  }
+
+  /** Only woven code calls this, from a method that has the name of one of the JDK's executors'. */
+  public static void give(Object executor, @Nullable Object task, boolean isPeriodic) {
+    try {
+      if (task != null
+          && isOwn(task)
+          && executor instanceof Executor
+          && Whose.of(executor.getClass()) != Whose.OWN) {
+        note(executor, task, isPeriodic);
+      }
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+    }
+  }
+
+  private static boolean isOwn(Object task) {
+    return Whose.of(LibraryTasks.unwrap(task).getClass()) == Whose.OWN;
+  }
+
+  private static void note(Object executor, Object task, boolean isPeriodic) {
+    SetUp setUp = Tasks.setUp(task);
+    long turn = setUp == null ? 0 : Frames.current().top().turn();
+    Note given =
+        new Note(
+            setUp, turn, new WeakReference<>(executor), isPeriodic ? new PeriodicRuns() : null);
+    NOTES.update(task, old -> old == null ? given : isSameGiving(old, given) ? old : SHARED);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSameGiving(Note one, Note other) {
+    if (one.setUp == null || other.setUp == null) {
+      return one != SHARED && one.setUp == other.setUp;
+    }
+    return one.turn == other.turn && one.setUp.record == other.setUp.record;
+  }
+
+  /**
+   * What to run in place of a task, which is itself unless it was given from elsewhere.
+   *
+   * @param lone null if the loop's pool is known to have several threads
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static Object inPlaceOf(Object task, @Nullable LoneThread lone) {
+    Note note = NOTES.get(task);
+    Frame top = Frames.current().top();
+    if (note == null
+        || (note.setUp == null && note != SHARED)
+        || note.turn == top.turn()
+        || top.continuation.task == task
+        || top.traced != null) {
+      return task;
+    }
+    Object executor = note.executor.get();
+    boolean hasSeveral = executor != null && TaskLoop.noteThreadOf(executor);
+    return new GivenTask(task, note, hasSeveral ? null : lone);
+  }
+
+  /** False if {@link #inPlaceOf} would surely give the task back. */
+  static boolean mayBeOne(Object task) {
+    return !NOTES.isEmpty() && isOwn(task);
+  }
+
+  @Override
+  public void run() {
+    Frame frame = begin();
+    try {
+      ((Runnable) task).run();
+    } finally {
+      end(frame);
+    }
+  }
+
+  @Override
+  public Object call() throws Exception {
+    Frame frame = begin();
+    try {
+      return ((Callable<?>) task).call();
+    } finally {
+      end(frame);
+    }
+  }
+
+  private @Nullable Frame begin() {
+    try {
+      SetUp setUp = Objects.requireNonNullElseGet(note.setUp, SetUp::unknown);
+      // Whoever joins the thread comes after all its tasks.
+      Pools.serve(Thread.currentThread());
+      Frame frame = Continuation.beginTask(setUp, task);
+      Object executor = note.executor.get();
+      boolean isPromised = executor != null && Libraries.keepsOrder(executor.getClass());
+      runs = note.runs == null && lone != null ? lone.runsOf(setUp, isPromised) : note.runs;
+      if (runs != null) {
+        runs.begin();
+      }
+      if (lone != null) {
+        lone.begin(frame);
+      }
+      return frame;
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+      return null;
+    }
+  }
+
+  private void end(@Nullable Frame frame) {
+    try {
+      try {
+        if (frame != null && lone != null) {
+          lone.end(frame);
+        }
+        if (runs != null) {
+          runs.end();
+        }
+      } finally {
+        Continuation.end(frame);
+      }
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+    }
+  }
+}
