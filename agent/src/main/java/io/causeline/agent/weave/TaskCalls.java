@@ -52,8 +52,7 @@ public final class TaskCalls extends Transformer {
     }
     byte[] given = markGivings(bytes);
     byte[] run =
-        CallMarks.weave(
-            given == null ? bytes : given, TASKS::contains, RUNS, TaskCalls::markRun);
+        CallMarks.weave(given == null ? bytes : given, TASKS::contains, RUNS, TaskCalls::markRun);
     return run == null ? given : run;
   }
 
