@@ -71,6 +71,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addLongMailboxes(seed, twists);
     Twist.addScopes(seed, twists);
     Twist.addTimedSequences(seed, twists);
+    Twist.addEarlyStamps(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -151,6 +152,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     var verifier =
         new Verifier(truth, tolerance)
             .confirming(recording.confirmations)
+            .linking(recording.linked)
             .serving(agents.services.byName);
     Outcome outcome =
         verifier.check(
@@ -185,11 +187,11 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         verdicts.stream()
             .filter(
                 it ->
-                    !twists.contains(Twist.UNRELATED_DEATH)
+                    STRICT || !twists.contains(Twist.UNRELATED_DEATH)
                         || !monitors.givenUp.onlyLiesBetween(it, gaps, 2L * agents.clockError))
             .toList();
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(own).ifPresent(faults::add);
-    LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts).ifPresent(faults::add);
+    LostMachine.firstUnpaid(twists, ruleSet, monitors, recording, verdicts).ifPresent(faults::add);
     var hiddenKeys = agents.services.hiddenKeys(truth);
     claims.gaps().stream()
         .filter(gap -> !hiddenKeys.explain(gap))

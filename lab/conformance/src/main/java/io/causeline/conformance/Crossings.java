@@ -14,6 +14,8 @@ import io.causeline.wire.batch.Actor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +44,11 @@ final class Crossings {
   private final Shape writing = Mark.WRITING.newShape();
   private final List<List<Entry>> inOrder;
   private final List<Who> producers;
+  private final Map<Verifier.Write, Long> positionOf = new HashMap<>();
+
+  /** The positions at which some write or read is not as it should be. */
+  private final Set<Long> unsure = new HashSet<>();
+
   private long positions;
 
   private Crossings(Recording recording, Set<Twist> twists, long seed, long tickMicros) {
@@ -61,6 +68,11 @@ final class Crossings {
       var crossings = new Crossings(recording, twists, seed, tickMicros);
       crossings.all().forEach(crossings::takeStampOff);
       recording.reorder(crossings.inOrder);
+      if (twists.stream().allMatch(it -> it == Twist.EXITS || Twist.HARMLESS.contains(it))) {
+        crossings.positionOf.forEach((write, position) -> {
+          if (!crossings.unsure.contains(position)) { recording.linked.add(write); }
+        });
+      }
     }
   }
 
@@ -157,6 +169,18 @@ final class Crossings {
     long told = goesAwry() ? 0 : proof;
     Entry placing = addOutcome(send, dice.pick(0, 2, 150, 3_000) * 1_000L);
     mark(placing, Mark.PLACED, placed ? position : 0, told, outcome.ordinal(), send, 0, 0);
+    notePosition(send, position, outcome == WriteOutcome.ONCE && told == proof && areTrue(reads, position, proof));
+  }
+
+  private static boolean areTrue(List<Entry> reads, long position, long proof) {
+    return reads.stream().allMatch(read -> Objects.requireNonNull(read.shape).mark() == Mark.READ && read.values.subList(0, 2).equals(List.of(position, proof)));
+  }
+
+  private void notePosition(Entry write, long position, boolean isSure) {
+    positionOf.put(new Verifier.Write(nodeOf(write), write.clock), position);
+    if (!isSure) {
+      unsure.add(position);
+    }
   }
 
   /** The send's own record becomes the write. A {@code persists} that a rule names follows it. */
@@ -164,10 +188,12 @@ final class Crossings {
     long id = idOf(send);
     // Another journal has the same persistence id and number, from another writer.
     long position = dice.percent(20) ? Math.max(1, positions) : ++positions;
-    for (Entry read : readsOf(send)) {
+    List<Entry> reads = readsOf(send);
+    for (Entry read : reads) {
       long writer = goesAwry() ? 0 : isSpoilt() ? ~id : id;
       markRead(read, ~position, writer, Transport.JOURNAL, "E|1", 0);
     }
+    notePosition(send, ~position, areTrue(reads, ~position, id));
     boolean named = !Objects.requireNonNull(send.shape).types().isEmpty();
     if (named) {
       var event = new Entry(RecordKind.SEND, send.who, send.step, false, send.shape);

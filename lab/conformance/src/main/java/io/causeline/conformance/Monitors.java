@@ -57,6 +57,9 @@ final class Monitors {
   final GivenUp givenUp = new GivenUp();
   Consumer<Monitors> afterTurn = monitors -> {};
 
+  /** The batches that were not refused. */
+  final List<Arrival> taken = new ArrayList<>();
+
   final Agents agents;
   private final Set<Twist> twists;
   private final Dice dice;
@@ -168,13 +171,10 @@ final class Monitors {
         turn(waiting);
       }
       now = Math.max(now, arrival.at());
-      waiting.add(arrival.batch());
-      BatchHeader header = BatchHeader.read(arrival.batch());
-      watermarks[arrival.node() - 1] = header.watermark();
-      if (header.last()) {
-        setStatus(arrival.node(), Status.EXITED, header.watermark());
-      } else if (now - header.watermark() < BACK_WITHIN_MICROS) {
-        setStatus(arrival.node(), Status.LIVE, 0);
+      // As in a monitor, a node that is gone has its batches refused.
+      if (roster.get(arrival.node() - 1).status() != Status.GONE) {
+        take(arrival);
+        waiting.add(arrival.batch());
       }
       if (dice.percent(50) || now > lastTurn + 500_000) {
         lastTurn = now;
@@ -202,6 +202,17 @@ final class Monitors {
         installedAt);
   }
 
+  private void take(Arrival arrival) {
+    taken.add(arrival);
+      BatchHeader header = BatchHeader.read(arrival.batch());
+      watermarks[arrival.node() - 1] = header.watermark();
+      if (header.last()) {
+        setStatus(arrival.node(), Status.EXITED, header.watermark());
+      } else if (now - header.watermark() < BACK_WITHIN_MICROS) {
+        setStatus(arrival.node(), Status.LIVE, 0);
+      }
+  }
+
   /**
    * On a slow network the monitors may work on after the run for as long as they get further.
    * Nothing may be missed in the end.
@@ -223,7 +234,20 @@ final class Monitors {
   private long nextIdleTurn() {
     long stride = network.mayHaveLost() ? RETRYING_STRIDE_MICROS : IDLE_STRIDE_MICROS;
     long due = Math.min(Math.min(crashes.diesAt(), network.nextDue()), stalledUntil);
+    if (twists.contains(Twist.LATE_NODES)) {
+      due = Math.min(due, nextEndOfAWait());
+    }
     return agents.leaps.turn(Math.min(now + stride, Math.max(now + 1, due)));
+  }
+
+  /** A node is awaited for so long that a stride past the end would pass the 10 seconds. */
+  private long nextEndOfAWait() {
+    return roster.stream()
+        .filter(node -> node.status() == Status.LIVE)
+        .mapToLong(node -> watermarks[node.id() - 1] + awaitedMicros)
+        .filter(end -> end > now)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private void setStatus(int id, Status status, long since) {
@@ -274,14 +298,15 @@ final class Monitors {
     } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {
       return;
     }
-    // A write's position is awaited as a slow step's outcome is, and so is the slice after a skip.
+    // A write's position is awaited as a slow step's outcome is, and so is the slice after a skip
+    // or a lost batch.
     boolean waitsAddUp =
         twists.contains(Twist.SLOW_STEPS)
+ || twists.containsAll(Set.of(Twist.LATE_NODES, Twist.LOST_BATCHES))
             || ((twists.contains(Twist.CROSSINGS) || twists.contains(Twist.FULL_LOG))
                 && sliceIsLate);
     if (!Collections.disjoint(twists, MAY_RUN_LATE)
-        || twists.contains(Twist.LATE_NODES)
-        || (waitsAddUp && !Collections.disjoint(twists, DELAY_SLICES))) {
+        || (!Case.STRICT && waitsAddUp && !Collections.disjoint(twists, DELAY_SLICES))) {
       rules.forEach(it -> ledger.flagIfOverdue(it.rule().name(), it.rule().reachMicros(), now));
     }
     Findings findings = engine.advance();

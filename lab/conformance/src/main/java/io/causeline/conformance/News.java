@@ -12,9 +12,11 @@ import java.util.Map;
  */
 final class News {
   private final Recording recording;
+  private final EarlyStamps stamps;
   private final Map<Entry, Long> heardThrough = new HashMap<>();
 
-  News(Recording recording) {
+  News(Recording recording, EarlyStamps stamps) {
+    this.stamps = stamps;
     this.recording = recording;
   }
 
@@ -36,7 +38,7 @@ final class News {
     boolean isMark = entry.shape != null && entry.shape.mark() != Mark.NONE;
     long ofOwnWork = cause.onStrand || !cause.who.equals(entry.who) ? cause.clock : 0;
     return switch (entry.kind) {
-      case STEP, TENTATIVE, JOIN, WAIT -> isMark ? entry.clock : cause.clock;
+      case STEP, TENTATIVE, JOIN, WAIT -> isMark ? entry.clock : stamps.of(entry.cause, cause.clock);
       case SEND -> ofOwnWork;
       case ASIDE -> isMark ? entry.clock : ofOwnWork;
       default -> entry.clock;

@@ -76,6 +76,8 @@ final class RandomRules {
     var text = new StringBuilder("rule " + name + " {\n");
     if (twists.contains(Twist.LONG_MAILBOXES)) {
       return text + aboutSteps() + "}\n";
+    } else if (twists.contains(Twist.EARLY_STAMPS) && dice.percent(70)) {
+      return text + aboutAnOrder() + "}\n";
     } else if (twists.contains(Twist.ENTITY_RULES)
         || (twists.contains(Twist.NEIGHBOUR_DEATH) && dice.percent(45))) {
       return text + aboutOneEntity() + "}\n";
@@ -118,6 +120,12 @@ final class RandomRules {
             dice.pick("A", "B"),
             dice.pick(1, 1, 2, 3, 5),
             time());
+  }
+
+  /** A rule that a denied order breaks. */
+  private String aboutAnOrder() {
+    return "  when any %s Base\n  must not be concurrent with any %s %s within %s\n"
+        .formatted(dice.pick("sends", "receives"), dice.pick("sends", "receives"), dice.pick("A", "B"), time());
   }
 
   /** A rule about one entity's own events, which a twin on a lost node could change. */

@@ -13,9 +13,11 @@ import io.causeline.wire.batch.Actor;
 import io.causeline.wire.batch.BatchReader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ final class Recording {
   long lastWatermark;
 
   final Map<Verifier.Write, Long> confirmations = new HashMap<>();
+
+  /** The writes to journals and topics that the records tie to all their reads. */
+  final Set<Verifier.Write> linked = new HashSet<>();
 
   private final List<BatchReader> readers = new ArrayList<>();
   private final Map<Object, Object> interned = new HashMap<>();
@@ -90,7 +95,7 @@ final class Recording {
             read(node, batches.get(node));
           }
         });
-    var news = new News(this);
+    var news = new News(this, EarlyStamps.NONE);
     for (Entry entry : nodes.stream().flatMap(List::stream).toList()) {
       if (entry.news < news.before(entry)) {
         throw new IllegalStateException("a step's news leaves out something that its actor heard");

@@ -146,7 +146,12 @@ enum Twist {
   /** Every trigger is a sequence, and most of its events have a window. */
   TIMED_SEQUENCES(false),
   /** One node fills each long mailbox, and most steps only send. */
-  ONE_FEEDER(false);
+  ONE_FEEDER(false),
+  /** For a time one node stamps its messages 5 s too early, as after a freeze, and then owns up. */
+  EARLY_STAMPS(true);
+
+  /** The trillion seeds from here on draw {@link #EARLY_STAMPS}. */
+  static final long FIRST_EARLY = 23_000_000_000_000L;
 
   /** The trillion seeds from here on draw {@link #TIMED_SEQUENCES}. */
   static final long FIRST_TIMED = 17_000_000_000_000L;
@@ -417,6 +422,18 @@ enum Twist {
     if (seed >= FIRST_TIMED && seed < FIRST_TIMED + 1_000_000_000_000L) {
       twists.remove(HOT_KEY);
       twists.add(TIMED_SEQUENCES);
+    }
+  }
+
+  /** News counts most in long mailboxes. The other faults go, since a guess could hide under them. */
+  static void addEarlyStamps(long seed, Set<Twist> twists) {
+    if (seed >= FIRST_EARLY && seed < FIRST_EARLY + 1_000_000_000_000L) {
+      twists.retainAll(HARMLESS);
+      twists.removeAll(Set.of(HOT_KEY, CROSSINGS, EARLY_READS, SLOW_STEPS));
+      twists.add(EARLY_STAMPS);
+      if (seed % 2 == 1) {
+        twists.add(LONG_MAILBOXES);
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,14 @@ final class Coverage {
   private final Map<String, SpanTree> byNode;
   private final Map<Integer, SpanTree> byRange;
 
-  /** One version of a gap, in the log's time. */
-  record Span(Gap gap, long from, long to, long seenAt) {
+  /**
+   * One version of a gap, in the log's time. A closed gap only widens, so only an open version has
+   * an end to {@code shownUntil}.
+   */
+  record Span(Gap gap, long from, long to, long seenAt, long shownUntil) {
     static Span of(Gap gap, long clusterAhead, long seenAt) {
       long to = gap.to() == null ? Window.NEVER : Times.micros(gap.to()) - clusterAhead;
-      return new Span(gap, Times.micros(gap.from()) - clusterAhead, to, seenAt);
+      return new Span(gap, Times.micros(gap.from()) - clusterAhead, to, seenAt, Window.NEVER);
     }
   }
 
@@ -75,12 +79,27 @@ final class Coverage {
 
   /** When a gap that covers the trigger was first seen, or {@link Window#NEVER} if none does. */
   long seenAt(Clause clause, Trigger trigger, long tolerance) {
-    return seenAt(clause, trigger, tolerance, false, any -> true);
+    return seenAt(clause, trigger, tolerance, false, (span, left) -> true);
+  }
+
+  /**
+   * Since when a reader has had word of the trigger with no break, who saw its report at this time,
+   * or {@link Window#NEVER}. An open gap that closes without the trigger takes its word back.
+   */
+  long toldSince(Clause clause, Trigger trigger, long tolerance, long reportSeenAt) {
+    for (long told = reportSeenAt; ; ) {
+      long needed = told - tolerance;
+      long earlier = seenAt(clause, trigger, tolerance, false, (span, left) -> span.shownUntil >= needed);
+      if (earlier >= told) {
+        return told;
+      }
+      told = earlier;
+    }
   }
 
   /** Whether a gap covers the trigger, other than one under which late checking has left none. */
   boolean leavesUnchecked(Clause clause, Trigger trigger, long tolerance) {
-    return seenAt(clause, trigger, tolerance, false, left -> left == null || left > 0)
+    return seenAt(clause, trigger, tolerance, false, (span, left) -> left == null || left > 0)
         != Window.NEVER;
   }
 
@@ -88,20 +107,22 @@ final class Coverage {
   boolean covers(
       Clause clause, Trigger trigger, long tolerance, Predicate<@Nullable Long> checkedLate) {
     // A gap for one trigger is only an instant long, so the log's time can miss it.
-    return seenAt(clause, trigger, 0, false, checkedLate) != Window.NEVER
-        || seenAt(clause, trigger, tolerance, true, checkedLate) != Window.NEVER;
+    BiPredicate<Span, @Nullable Long> counts = (span, left) -> checkedLate.test(left);
+    return seenAt(clause, trigger, 0, false, counts) != Window.NEVER
+        || seenAt(clause, trigger, tolerance, true, counts) != Window.NEVER;
   }
 
   boolean listsKeyOf(Clause clause, Trigger trigger, long tolerance) {
-    return seenAt(clause, trigger, tolerance, true, any -> true) != Window.NEVER;
+    return seenAt(clause, trigger, tolerance, true, (span, left) -> true) != Window.NEVER;
   }
 
+  /** {@code counts} gets a span, and how many triggers late checking has left in the key's range. */
   private long seenAt(
       Clause clause,
       Trigger trigger,
       long tolerance,
       boolean byKeyOnly,
-      Predicate<@Nullable Long> checkedLate) {
+      BiPredicate<Span, @Nullable Long> counts) {
     long from = run.recordedAt(trigger.event()) - tolerance;
     long to = from + 2 * tolerance;
     if (!all.overlaps(from, to)) {
@@ -113,7 +134,7 @@ final class Coverage {
         .indexKey()
         .forEach(variable -> key.add(hashes.sent(rule, variable, trigger.bindings()[variable])));
     Integer range = Keys.partition(rule.name(), key);
-    Predicate<Span> wanted = span -> checkedLate.test(span.gap.checkedLate().get(range));
+    Predicate<Span> wanted = span -> counts.test(span, span.gap.checkedLate().get(range));
     Predicate<Span> inRange = span -> allows(span.gap.keyRanges(), range) && wanted.test(span);
     Predicate<Span> fits = span -> inRange.test(span) && allows(span.gap.nodes(), node);
     long seenAt = Window.NEVER;

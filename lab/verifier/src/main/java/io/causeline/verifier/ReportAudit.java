@@ -9,6 +9,7 @@ import io.causeline.verifier.Inquiry.Breach;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ final class ReportAudit {
     placement = newPlacement();
     for (int event : placement.options(report.trigger())) {
       for (Trigger trigger : triggers.at(event, desk)) {
-        if (hasBindingsOf(plan, trigger)) {
+        if (hasBindingsOf(plan, trigger, triggers)) {
           addReadings(new Inquiry(plan, trigger, desk));
         }
       }
@@ -173,9 +174,9 @@ final class ReportAudit {
     }
   }
 
-  private boolean hasBindingsOf(ClausePlan plan, Trigger trigger) {
+  private boolean hasBindingsOf(ClausePlan plan, Trigger trigger, Triggers triggers) {
     Rule rule = plan.rule();
-    // A race's one suspect leaves out the earlier events' values that a loss has put in doubt.
+    // A race's one suspect leaves out the values in which its possible `when` events differ.
     boolean mayLackSome =
         report.hangsOn() != null
             && plan.clause().relation() == Relation.CONCURRENT_WITH
@@ -184,12 +185,17 @@ final class ReportAudit {
       Object stated = report.bindings().get(rule.variables().get(variable));
       Object value = trigger.bindings()[variable];
       if (stated == null
-          ? value != null && !(mayLackSome && !rule.trigger().everBound().contains(variable))
+          ? value != null && !(mayLackSome && mayDiffer(trigger, variable, triggers))
           : !desk.hashes().logged(stated).equals(value)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean mayDiffer(Trigger trigger, int variable, Triggers triggers) {
+    return triggers.possibleAt(trigger.event(), desk).stream()
+        .anyMatch(other -> !Objects.equals(other.bindings()[variable], trigger.bindings()[variable]));
   }
 
   void fail(Tally tally, Failure kind, String why) {

@@ -231,7 +231,7 @@ final class RuleAudit {
     return verdicts == null
         && clause.relation() != Relation.CONCURRENT_WITH
         && standingGaps.leavesUnchecked(clause, inquiry.trigger, 0)
-        && gapsEverSeen.seenAt(clause, inquiry.trigger, 0)
+        && gapsEverSeen.toldSince(clause, inquiry.trigger, 0, Window.NEVER)
             <= desk.run().time(inquiry.trigger.event()) + PROMISED_MICROS;
   }
 
@@ -344,7 +344,12 @@ final class RuleAudit {
   private void settle(Clause clause, List<Found> ways, @Nullable Report report, Tally into) {
     Found first = ways.get(0);
     long settledAt = first.breach.settledAt();
-    long toldAt = firstSeen(gapsEverSeen, clause, ways);
+    long reportSeenAt = report == null ? Window.NEVER : timeline.seenAt(report);
+    long toldAt =
+        ways.stream()
+            .mapToLong(way -> gapsEverSeen.toldSince(clause, way.trigger, desk.tolerance(), reportSeenAt))
+            .min()
+            .orElseThrow();
     into.violations++;
     Periods.Counts period = periodAt(settledAt, into);
     period.violations++;
@@ -354,7 +359,7 @@ final class RuleAudit {
       boolean hasChain = suspect != null && !faultySuspects.contains(suspect.id());
       into.arrivedTold += report != null || hasChain ? 1 : 0;
     }
-    boolean inTime = report != null && timeline.seenAt(report) - settledAt <= PROMISED_MICROS;
+    boolean inTime = report != null && reportSeenAt - settledAt <= PROMISED_MICROS;
     if (verdicts != null) {
       verdicts.accept(
           new Verdict.Violated(
@@ -374,7 +379,6 @@ final class RuleAudit {
       into.reportedInTime += inTime ? 1 : 0;
       period.reported++;
       period.reportedInTime += inTime ? 1 : 0;
-      toldAt = Math.min(toldAt, timeline.seenAt(report));
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (ways.stream()
         .anyMatch(way -> standingGaps.leavesUnchecked(clause, way.trigger, desk.tolerance()))) {
@@ -385,7 +389,7 @@ final class RuleAudit {
           desk.strands().causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {
       String denial =
-          firstSeen(standingGaps, clause, ways) == Window.NEVER
+          ways.stream().allMatch(way -> standingGaps.seenAt(clause, way.trigger, desk.tolerance()) == Window.NEVER)
               ? ""
               : ": its gaps say that late checking left none";
       into.fail(Failure.MISSED, () -> describe(clause, first) + denial);
@@ -403,13 +407,6 @@ final class RuleAudit {
 
   private Periods.Counts periodAt(long micros, Tally of) {
     return of.periods.at(micros - desk.run().startMicros);
-  }
-
-  private long firstSeen(Coverage gaps, Clause clause, List<Found> ways) {
-    return ways.stream()
-        .mapToLong(way -> gaps.seenAt(clause, way.trigger, desk.tolerance()))
-        .min()
-        .orElseThrow();
   }
 
   private String describe(Clause clause, Found found) {

@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
@@ -59,6 +60,8 @@ final class Run {
 
   /** By the node's name, where it is known. */
   Map<String, String> services = Map.of();
+
+  Set<Verifier.Write> linkedWrites = Set.of();
 
   private Map<Verifier.Write, Long> confirmations = Map.of();
 
@@ -195,7 +198,7 @@ final class Run {
 
   /** Whether this is a write that a chain need not follow. */
   boolean isExit(int event) {
-    return isSend(event) && schema.messages().get(type(event)).isExit();
+    return isSend(event) && schema.messages().get(type(event)).isExit() && !linkedWrites.contains(new Verifier.Write(node(event), time(event)));
   }
 
   boolean isPersists(int event) {

@@ -47,13 +47,22 @@ public final class SightingLog implements AutoCloseable {
   public synchronized void saw(Gap gap) {
     for (Sighting early :
         Objects.requireNonNullElse(notices.remove(gap.id()), List.<Sighting>of())) {
-      Gap notice = Objects.requireNonNull(early.gap());
+      Gap notice = Objects.requireNonNull(early.gap()).withKeys(gap.keys());
       // One that stood for several gaps has another reason.
-      if (notice.reason().equals(gap.reason())) {
-        write(Sighting.of(early.at(), notice.withKeys(gap.keys())));
+      if (notice.reason().equals(gap.reason()) && hasAllOf(gap, notice)) {
+        write(Sighting.of(early.at(), notice));
       }
     }
     write(Sighting.of(clock.micros(), gap.withSuspects(List.of())));
+  }
+
+  private static boolean hasAllOf(Gap gap, Gap notice) {
+    Gap both = gap.widenedBy(notice);
+    return both.rules().equals(gap.rules())
+        && both.from().equals(gap.from())
+        && (gap.to() == null || gap.to().equals(both.to()))
+        && Objects.equals(both.nodes(), gap.nodes())
+        && Objects.equals(both.keyRanges(), gap.keyRanges());
   }
 
   /** A notice covers more than its gap. So it counts once that has come, and only for its keys. */

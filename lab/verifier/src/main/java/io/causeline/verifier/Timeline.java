@@ -74,7 +74,7 @@ final class Timeline {
             .toArray();
   }
 
-  /** A gap that was seen open says nothing of the triggers after it was seen closed. */
+  /** A gap that was seen open says nothing once it has been seen closed. */
   private void endOpenVersions() {
     Map<String, NavigableSet<Long>> seenClosed = new HashMap<>();
     for (Span version : gapVersions) {
@@ -88,7 +88,7 @@ final class Timeline {
           Long closed = times == null ? null : times.higher(version.seenAt());
           return version.to() != Window.NEVER || closed == null
               ? version
-              : new Span(version.gap(), version.from(), closed, version.seenAt());
+              : new Span(version.gap(), version.from(), closed, version.seenAt(), closed);
         });
   }
 

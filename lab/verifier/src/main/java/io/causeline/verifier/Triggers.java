@@ -41,9 +41,12 @@ final class Triggers {
       Answer real = only.condition();
       return real == Answer.NO ? List.of() : List.of(new Trigger(event, only.bindings(), real));
     }
-    var search = new Search(event, desk);
-    matches.forEach(match -> search.extend(event, match));
-    return List.copyOf(search.found.values());
+    return new Search(event, desk, true).from(matches);
+  }
+
+  /** Those that it would have if any earlier event could be ordered before it, as beside a loss. */
+  List<Trigger> possibleAt(int event, Desk desk) {
+    return new Search(event, desk, false).from(last.matches(event, new Object[rule.variables().size()]));
   }
 
   private final class Search {
@@ -52,10 +55,17 @@ final class Triggers {
     private final List<Integer> earlierEvents = new ArrayList<>();
     private final int trigger;
     private final Desk desk;
+    private final boolean needsOrder;
 
-    Search(int trigger, Desk desk) {
+    Search(int trigger, Desk desk, boolean needsOrder) {
       this.trigger = trigger;
       this.desk = desk;
+      this.needsOrder = needsOrder;
+    }
+
+    List<Trigger> from(List<Match> matches) {
+      matches.forEach(match -> extend(trigger, match));
+      return List.copyOf(found.values());
     }
 
     void extend(int event, Match match) {
@@ -64,13 +74,14 @@ final class Triggers {
         finish(match.bindings());
       } else {
         Candidates next = earlier.get(path.size() - 1);
-        Slice slice = next.between(match.bindings(), Long.MIN_VALUE, desk.run().time(event));
+        long latest = desk.run().time(event) + (needsOrder ? 0 : desk.tolerance());
+ Slice slice = next.between(match.bindings(), Long.MIN_VALUE, latest);
         for (int i = slice.to() - 1; i >= slice.from() && !isFound(match); i--) {
           int candidate = next.event(i);
           for (Match longer : next.matcher.matches(candidate, match.bindings())) {
             if (!isFound(longer)
                 && inTime(path.size(), candidate, event) != Answer.NO
-                && desk.order().before(candidate, event)) {
+                && (needsOrder ? desk.order().before(candidate, event) : candidate != event)) {
               earlierEvents.add(candidate);
               extend(candidate, longer);
               earlierEvents.remove(earlierEvents.size() - 1);

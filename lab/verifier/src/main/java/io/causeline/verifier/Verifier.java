@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +46,18 @@ public final class Verifier {
     desk = new Desk(run, loaded.fields(), lives, horizons, toleranceMicros);
   }
 
-  /** A journal's write, by its node, from 0, and its time in the log. */
+  /** A write to a journal or a topic, by its node, from 0, and its time in the log. */
   public record Write(int node, long micros) {}
 
   /** Says when writes were confirmed. The log has each {@code persists} at its write. */
   public Verifier confirming(Map<Write, Long> times) {
     desk.run().confirm(times);
+    return this;
+  }
+
+  /** Says which writes the records tie to their reads, though their type may be an exit. */
+  public Verifier linking(Set<Write> writes) {
+    desk.run().linkedWrites = writes;
     return this;
   }
 

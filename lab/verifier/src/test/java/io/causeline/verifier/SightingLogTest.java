@@ -14,11 +14,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SightingLogTest {
   @Test
-  void aNoticeCountsOnlyForTheKeysThatItsOwnGapHas(@TempDir Path dir) throws IOException {
+  void aNoticeCountsOnlyForWhatItsOwnGapHas(@TempDir Path dir) throws IOException {
     Gap stored = gap("one", "lost").withKeys(List.of(Map.of("s", "S-1")));
     try (var log = new SightingLog(dir)) {
       log.sawNotice(gap("one", "lost"));
       log.sawNotice(gap("one", "several gaps"));
+      log.sawNotice(gap("one", "lost").withRules(List.of("r", "another")));
+      log.sawNotice(gap("one", "lost").startingAt(Instant.EPOCH.minusSeconds(1)));
       log.sawNotice(gap("never-comes", "lost"));
       log.saw(stored);
     }

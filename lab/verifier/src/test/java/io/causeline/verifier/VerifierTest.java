@@ -300,9 +300,11 @@ class VerifierTest {
   }
 
   @Test
-  void aGapThatWasSeenClosedBeforeATriggerExcusesNoLateReport() throws RuleException {
+  void aGapThatClosesWithoutATriggerBeforeItsReportExcusesNoDelay() throws RuleException {
     assertFails(checkLateReportWithAGapSeenClosedAt(START - SECOND), Outcome::late, 1);
-    assertThat(checkLateReportWithAGapSeenClosedAt(START + SECOND).late()).isZero();
+    assertFails(checkLateReportWithAGapSeenClosedAt(START + SECOND), Outcome::late, 1);
+    assertFails(checkLateReportWithAGapSeenClosedAt(START + 11 * SECOND), Outcome::late, 1);
+    assertThat(checkLateReportWithAGapSeenClosedAt(START + 12 * SECOND).late()).isZero();
   }
 
   private Outcome checkLateReportWithAGapSeenClosedAt(long time) throws RuleException {
