@@ -196,10 +196,32 @@ class CheckerTest(unittest.TestCase):
         self.expect()
         self.versions["early"] = {"gap": gap(id="never-in-turn", cause="behind")}
         self.expect("gaps-stay")
-        self.versions["early"] = {"gap": gap(id="never-in-turn", cause="skipped")}
+        self.versions["early"] = {"gap": gap(id="never-in-turn", cause="skipped", notice=True)}
         self.expect("gaps-stay", "one-feed")
         self.versions["early"] = {"report": report()}
         self.expect("one-feed")
+
+    def test_only_a_notice_may_pass_the_queue(self) -> None:
+        self.add("feed", 20.5, after=1, changes=[[1, "early"], [2, "r1"]], next=2, more=False)
+        self.versions["early"] = {"gap": gap(notice=True)}
+        self.expect()
+        self.versions["early"] = {"gap": gap()}
+        self.expect("one-feed")
+
+    def test_a_notice_is_no_gap_in_its_turn(self) -> None:
+        self.versions["early"] = {"gap": gap(notice=True)}
+        self.add("feed", END + 1, after=2, changes=[[3, "early"]], next=3, more=False)
+        self.expect("one-feed")
+
+    def test_a_notice_counts_only_for_the_keys_that_its_gap_then_had(self) -> None:
+        history = [("notice", 8, None), ("g1", 10, [{"s": 2}]), ("wider", 30, [{"s": 2}, {"s": 1}])]
+        self.lines = [line for line in self.lines if line["op"] not in ("feed", "sweep")]
+        for version, second, keys in history:
+            self.versions[version] = {"gap": gap(keys=keys, notice=version == "notice")}
+            self.add("feed", second, changes=[[0, version]])
+        self.assertEqual(self.history().first_covered(report(triggerTime=at(5))), 30.1)
+        self.versions["g1"] = self.versions["wider"]
+        self.assertEqual(self.history().first_covered(report(triggerTime=at(5))), 8.1)
 
     def test_stale_feed(self) -> None:
         self.add("feed", 20.5, after=1, changes=[], next=1, more=False)

@@ -6,7 +6,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
@@ -154,14 +154,15 @@ class History:
 
     def narrowed(self, notices: list[Sighting]) -> list[Sighting]:
         """A notice counts only for its gap's keys. One that stood for several has another reason."""
-        return [
-            Sighting(
-                it.monitor, it.sent, it.got, it.version, it.item | {"keys": gap.item.get("keys")}
-            )
-            for it in notices
-            for gap in self.gaps.get(it.item["id"], [])[-1:]
-            if gap.item["reason"] == it.item["reason"]
-        ]
+        counted = []
+        for notice in notices:
+            stored = self.gaps.get(notice.item["id"], [])
+            # The gap may gain keys later, of which this notice said nothing.
+            later = [seen for seen in stored if seen.got >= notice.got] or stored[-1:]
+            if later and later[0].item["reason"] == notice.item["reason"]:
+                keys = later[0].item.get("keys")
+                counted.append(replace(notice, item=notice.item | {"keys": keys}))
+        return counted
 
     def seen_closed(self, version: Sighting) -> float:
         later = (seen for seen in self.gaps.get(version.item["id"], ()) if seen.sent > version.got)

@@ -100,12 +100,15 @@ def one_feed(history: History) -> Iterator[str]:
     for call in history.answered("feed", *SWEEPS):
         last = call.get("after", 0)
         for position, version in call["changes"]:
-            # A gap may come out of turn, with the position that the reader gave.
-            if position == call.get("after", last) and "gap" in history.versions[version]:
-                is_overdue = history.versions[version]["gap"].get("cause") == "behind"
+            # A notice, or the overdue gap, may come with the position that the reader gave.
+            gap = history.versions[version].get("gap", {})
+            is_overdue = gap.get("cause") == "behind"
+            if position == call.get("after", last) and (is_overdue or gap.get("notice")):
                 if call["op"] == "feed" and call["next"] == position and not is_overdue:
                     yield f"{where(call)} gave a gap out of turn, with nothing ahead"
                 continue
+            if gap.get("notice"):
+                yield f"{where(call)} gave a notice in place of a gap, at position {position}"
             if position <= last:
                 yield f"{where(call)} gave position {position} after {last}"
             if at.setdefault(position, version) != version:

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).with_name("loom")))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "random/braid"))
 os.environ |= {"LONGEST": "10", "RARITY": "3", "STORIES": "0", "PAD": "1"}
 from check import Check
 from harness.script import CONTROL, give_up, say, wait_for

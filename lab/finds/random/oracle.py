@@ -37,12 +37,14 @@ RULES = {
     ),
     "through": ("", "C sends Y", "must be preceded by A receives Begin through A(k) within W"),
     "seq": ("", "A sends X then B receives Z", "must be followed by any receives Y within W"),
+    "hseq": (HISTORY, "A sends X then B receives Z", "must be followed by any receives Y within W"),
     "hpre": (HISTORY, "B sends Y", "must be preceded by any receives Z"),
     "hnpre": (UNTIL, "A sends X", "must not be preceded by C receives Z"),
     "hfol": (UNTIL, "C receives X", "must be followed by any receives Y"),
 }
-# With no history, their sequence may have begun in any earlier loss.
+# With no history, their sequence may have begun in any earlier loss. `hseq` has one, and must heal.
 ENDLESS = {"seq", "seq-b"}
+LOSE_NOTHING = {"behind", "close-call", "slow-search"}
 # Seconds by which the log's times and the agent's may differ.
 SLACK = 0.12
 
@@ -419,6 +421,10 @@ def check_healing(record, unreported, timeline, broken, figures):
     figures["healed violations"] = sum(
         counts.total() for tens, counts in timeline.items() if since <= ORIGIN + 10 * tens < until
     )
+    lost = any(
+        gap["_from"] < since and gap["cause"] not in LOSE_NOTHING
+        for *_, (_, _, gap) in record["gaps"].values()
+    )
     found = {
         "no violation after the faults": [] if figures["healed violations"] else [since - ORIGIN],
         "not reported after the faults": [
@@ -431,7 +437,7 @@ def check_healing(record, unreported, timeline, broken, figures):
             if gap["_from"] < until
             and gap["_to"] >= since
             and gap["cause"] != "close-call"
-            and not set(gap["rules"]) <= ENDLESS
+            and not (lost and set(gap["rules"]) <= ENDLESS)
         ],
     }
     broken.update({name: cases for name, cases in found.items() if cases})

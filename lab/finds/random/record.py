@@ -88,6 +88,7 @@ class Recorder:
         self.broken = collections.defaultdict(list)
         self.calls = collections.Counter()
         self.streamed = {}
+        self.out_of_turn = {}  # a gap's id: first seen
         self.lock = threading.Lock()
         jobs = [(self.poll, i) for i in cluster.members] + [
             (self.stream, 0),
@@ -120,6 +121,13 @@ class Recorder:
                 (position, kind, item["id"], known[2]["id"])
             )
 
+    def note_out_of_turn(self, changes, after):
+        """Such a gap has no position of its own, but must come again in its turn."""
+        early = [change["gap"]["id"] for change in changes if is_out_of_turn(change, after)]
+        for name in early:
+            self.out_of_turn.setdefault(name, time.time())
+        return early
+
     def poll(self, i):
         client, after = self.cluster.client(i), 0
         while not self.stopped:
@@ -133,6 +141,7 @@ class Recorder:
                 sent, got, code, page = self.ask(client, f"changes?after={after}&limit=500")
                 if code != 200:
                     break
+                self.note_out_of_turn(page["changes"], after)
                 for change in in_turn(page, after):
                     if change["position"] <= after:
                         self.broken["P106 order"].append((i, after, change["position"]))
@@ -165,7 +174,7 @@ class Recorder:
                             json.loads(fields["data"]),
                         )
                         fields = {}
-                        if is_out_of_turn({"position": at, kind: item}, position):
+                        if self.note_out_of_turn([{"position": at, kind: item}], position):
                             continue
                         if at <= position:
                             self.broken["P107 order"].append((position, at))
@@ -232,6 +241,9 @@ class Recorder:
         for position in sorted(self.items):
             seen, kind, item = self.items[position]
             versions[kind, item["id"]].append((position, seen, item))
+        for name, seen in self.out_of_turn.items():
+            if seen < final_at and ("gap", name) not in versions:
+                broken["P106 a gap that was shown never came in its turn"].append(name)
         for (kind, name), each in versions.items():
             if each[-1][1] > final_at:
                 pass

@@ -14,6 +14,7 @@ from typing import Any
 from ..api import Json
 from ..builds import WORKLOAD_RULES
 from ..cluster import Cluster
+from ..feeds import in_turn
 from ..network import Router, own_namespaces
 from ..processes import Done, Process, execute, launch, sh
 from ..script import give_up, wait_for
@@ -127,8 +128,7 @@ class FaultyCluster(Cluster):
             code, page = self.call(monitor, f"{path}?limit=500&after={after}{query}", timeout=20)
             if code != 200:
                 return None
-            # A notice's gap comes again in its turn.
-            items += [it for it in page["changes"] if not it.get("gap", {}).get("notice")]
+            items += in_turn(page, after)
             after = page["next"]
             if not page["more"]:
                 return items

@@ -233,17 +233,32 @@ class Check:
                         (name, rule, k, self.at(e.t), (rule, k) in self.told)
                     )
 
+    def shown_out_of_turn(self):
+        """Each such gap's first sight, the time until which it holds, and what it covers."""
+        firsts = {
+            str([gap.get(it) for it in ("id", "reason", "notice", *EXTENT)]): (seen, gap)
+            for seen, gap in reversed(self.r["out of turn"])
+        }
+        shown = []
+        for seen, gap in firsts.values():
+            stored = self.versions["gap"].get(gap["id"], [])
+            later = [it for it in stored if it[1] >= seen] or stored[-1:]
+            closed = [] if gap["to"] else [at for _, at, body in stored if body["to"]]
+            if gap.get("notice"):
+                # It counts only for its gap's keys. One that stood for several has another reason.
+                if not later or later[0][2]["reason"] != gap["reason"]:
+                    continue
+                gap = gap | {"keys": later[0][2].get("keys")}
+            shown.append((seen, min(closed, default=math.inf), self.cover(gap)))
+        return shown
+
     def answers(self):
         ends = [it for it in self.r["ends"] if it[3]]
         throughs = list(itertools.accumulate((it[3] for it in ends), max))
         rules = {*self.r["stable"], *(it for *_, state in self.r["edits"] for it in state)}
         self.violations, self.true = [], collections.defaultdict(collections.Counter)
         self.unreported = collections.defaultdict(list)
-        firsts = {
-            str([gap.get(it) for it in EXTENT]): (seen, gap)
-            for seen, gap in reversed(self.r["out of turn"])
-        }
-        shown = [(seen, self.cover(gap)) for seen, gap in firsts.values()]
+        shown = self.shown_out_of_turn()
         outages = [
             (instant(it["from"]), instant(it["to"]))
             for *_, (_, _, it) in self.versions["gap"].values()
@@ -283,7 +298,11 @@ class Check:
                 continue
             if not report:
                 self.unreported[",".join(sorted({it["cause"] for it in standing}))].append(case)
-            early = [seen for seen, covers in shown if any(covers(rule, x) for x in events)]
+            early = [
+                seen
+                for seen, until, covers in shown
+                if until >= (due[2] if due else settled) and any(covers(rule, x) for x in events)
+            ]
             if (
                 due
                 and not (report and report[0] <= due[4])
@@ -379,6 +398,8 @@ class Check:
         finals = [it for it in self.r["final"].values() if it]
         if self.r["settled"] and any(it != finals[0] for it in finals):
             self.broken["C2 the monitors' feeds differ"].append([len(it) for it in finals])
+        if self.r["went back"]:
+            self.broken["C2 the feed goes back"] = self.r["went back"]
         for position, old, new in self.r["differing"]:
             if old[1] != new[0] or old[2]["id"] != new[1]["id"]:
                 self.broken["C2 two items at one position"].append(position)

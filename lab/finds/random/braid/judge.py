@@ -359,11 +359,7 @@ class Judge(Check):
         throughs = list(itertools.accumulate((it[3] for it in ends), max))
         self.violations, self.true = [], collections.defaultdict(collections.Counter)
         self.unreported = collections.defaultdict(list)
-        firsts = {
-            str([gap.get(it) for it in ("from", "to", "rules")]): (seen, gap)
-            for seen, gap in reversed(self.r["out of turn"])
-        }
-        shown = [(seen, self.cover(gap)) for seen, gap in firsts.values()]
+        shown = self.shown_out_of_turn()
         for (rule, r), (k, flow) in itertools.product(self.rules.items(), self.flows.items()):
             for t in flow.matching(r["when"]):
                 e, settled = flow.e[t], "?" if self.is_unsure(rule, k) else flow.verdict(r, t)
@@ -406,7 +402,7 @@ class Judge(Check):
                 if (
                     due
                     and not due[5]
-                    and not any(seen < due[2] + 3 and covers(rule, e) for seen, covers in shown)
+                    and not any(seen < due[2] + 3 and due[2] <= until and covers(rule, e) for seen, until, covers in shown)
                 ):
                     held = [[it for it in each if it[0] <= due[4]] for each in gaps]
                     if not any(each and each[-1][2] for each in held):

@@ -13,6 +13,7 @@ import threading
 import time
 from pathlib import Path
 
+from harness.feeds import is_out_of_turn
 from harness.processes import execute, only_child, send_signal
 from harness.script import BEGAN, PORT, give_up, instant, say, wait_for
 from harness.setups import programs
@@ -272,8 +273,10 @@ class Rig(FaultyCluster):
     def note(self, changes, asked_after):
         for change in changes:
             kind = next(it for it in change if it != "position")
-            if change["position"] == asked_after:
+            if is_out_of_turn(change, asked_after):
                 self.r["out of turn"].append((time.time(), change[kind]))
+            elif change["position"] <= asked_after:
+                self.r["went back"].append((change["position"], asked_after))
             elif (
                 known := self.r["items"].setdefault(
                     change["position"], (time.time(), kind, change[kind])
