@@ -28,7 +28,7 @@ final class App implements AutoCloseable {
   private static final String OF_AN_EARLIER_TEST =
       "causeline: removing .*, since no agent that can ship it has come for 10 minutes\n";
 
-  /** On two cores the test's own monitor can be slow to answer. That loses no record. */
+  /** On two cores the test's own monitor can be slow to answer. Only then is this left out. */
   private static final String OF_A_SLOW_MONITOR =
       "causeline: .* cannot use monitor .*: it does not answer.*\ncauseline: reached monitor .*\n";
 
@@ -42,6 +42,7 @@ final class App implements AutoCloseable {
 
   private static final int PATIENCE_SECONDS = 180;
 
+  private final long startedAt = System.nanoTime();
   private final Process process;
   private final Path errors;
   private final BlockingQueue<String> lines = new LinkedBlockingQueue<>();
@@ -197,8 +198,10 @@ final class App implements AutoCloseable {
     String said = Files.readString(errors);
     assertThat(process.exitValue()).as("a clean exit:%n%s", said).isZero();
     reader.join();
-    return new Result(
-        List.copyOf(lines), said.replaceAll(OF_AN_EARLIER_TEST + "|" + OF_A_SLOW_MONITOR, ""));
+    for (long left = Silences.longOnesSince(startedAt); left > 0; left--) {
+      said = said.replaceFirst(OF_A_SLOW_MONITOR, "");
+    }
+    return new Result(List.copyOf(lines), said.replaceAll(OF_AN_EARLIER_TEST, ""));
   }
 
   /** A hang may not come again, so its report holds all that can be learned from outside. */

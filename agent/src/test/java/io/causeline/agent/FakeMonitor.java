@@ -10,10 +10,10 @@ import io.causeline.wire.protocol.AgentMessages;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -120,42 +120,49 @@ final class FakeMonitor implements AutoCloseable {
 
   private void accept() {
     try {
-      while (true) {
-        Socket socket = server.accept();
-        sockets.add(socket);
-        readers.add(daemon(() -> serve(socket)));
+      server.setSoTimeout(100);
+      for (long lookedAt = System.nanoTime(); ; ) {
+        // A connection that this turn takes may have come during the one before.
+        long waitsSince = lookedAt;
+        lookedAt = System.nanoTime();
+        try {
+          Socket socket = server.accept();
+          Silences silences = Silences.begin(waitsSince);
+          sockets.add(socket);
+          readers.add(daemon(() -> serve(socket, silences)));
+        } catch (SocketTimeoutException none) {
+          continue;
+        }
       }
     } catch (IOException closed) {
       return;
     }
   }
 
-  private void serve(Socket socket) {
+  private void serve(Socket socket, Silences silences) {
     try {
       socket.setTcpNoDelay(true);
       DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      OutputStream out = socket.getOutputStream();
       AgentMessage.Hello hello = (AgentMessage.Hello) AgentMessages.read(in);
       Session node = nodes.computeIfAbsent(hello.token(), token -> register(hello.name()));
-      out.write(
-          AgentMessages.encode(
+      say(socket, silences,
               new AgentMessage.Welcome(
                   CLUSTER,
                   node.node(),
                   node.joinedAt(),
                   0,
                   node.next().get(),
-                  List.of(address()))));
-      out.write(AgentMessages.encode(new AgentMessage.Plan(plan.encode(), false, 0)));
+                  List.of(address())));
+      say(socket, silences, new AgentMessage.Plan(plan.encode(), false, 0));
       while (true) {
         AgentMessage message = AgentMessages.read(in);
         if (message instanceof AgentMessage.Ping ping) {
-          out.write(AgentMessages.encode(new AgentMessage.Pong(ping.nonce(), now(), 0)));
+          say(socket, silences, new AgentMessage.Pong(ping.nonce(), now(), 0));
         } else if (message instanceof AgentMessage.Batch batch) {
           if (manner == Manner.STALLS) {
             return;
           }
-          out.write(AgentMessages.encode(new AgentMessage.Ack(store(node, batch.bytes()))));
+          say(socket, silences, new AgentMessage.Ack(store(node, batch.bytes())));
         } else if (message instanceof AgentMessage.Seen seen) {
           sightings.add(Sighting.decode(seen.sighting()));
         } else if (message instanceof AgentMessage.Goodbye) {
@@ -164,7 +171,14 @@ final class FakeMonitor implements AutoCloseable {
       }
     } catch (IOException closed) {
       return;
+    } finally {
+      silences.close();
     }
+  }
+
+  private static void say(Socket socket, Silences silences, AgentMessage message) throws IOException {
+    socket.getOutputStream().write(AgentMessages.encode(message));
+    silences.spoke();
   }
 
   private Session register(String name) {
