@@ -7,7 +7,7 @@ A Deployment sets its heap and trust store in JAVA_TOOL_OPTIONS, and adds NET_BI
 `sysNice` and otherwise its defaults, is applied to it by `kubectl patch --local`. A JVM is then started with the
 patched container's variables. It must have the application's options and the agent, and the capability must be
 kept. CONTROL=1 has the options in JDK_JAVA_OPTIONS, and no `sysNice`.
-An argument names another variable for the options.
+An argument names another variable for the options. With `unknown` after it, the operator does not know that, and chooses the same.
 It needs `helm` and `kubectl` on the PATH or in build/kubernetes/bin, and no cluster.
 """
 
@@ -60,9 +60,10 @@ with Workspace() as run:
         return execute(*words, run.file("values.json", json.dumps(values)), check=False)
 
     chart = rendered()
-    if chart.returncode:  # It asks for a choice, and the operator knows the image.
+    if chart.returncode:  # It asks for a choice, which needs knowledge of the image.
+        avoided = None if sys.argv[2:] == ["unknown"] else OWN["name"]
         offered = re.findall(r"\w+_OPTIONS", chart.stderr) or give_up(chart.stderr)
-        chart = rendered(variable=next(it for it in offered if it != OWN["name"]))
+        chart = rendered(variable=next(it for it in offered if it != avoided))
 
     def patched(file, *patch):
         return json.loads(

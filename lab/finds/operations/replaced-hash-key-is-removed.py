@@ -2,6 +2,7 @@
 """The hash key is changed as documented, and the agents' whole folder is later removed for a renewal.
 
 The credentials have been copied before, so their two keys are two files. CONTROL=1 does not copy them.
+With the argument `by-hand`, the new key is written into the agents' file instead.
 """
 
 import shutil
@@ -24,7 +25,10 @@ with tempfile.TemporaryDirectory() as work:
     if not CONTROL:
         file.unlink()
         file.write_text(old)
-    execute(program, "credentials", issued, "--new-hash-key", check=False)
+    if sys.argv[1:] == ["by-hand"]:
+        file.write_text("a" * 44)
+    else:
+        execute(program, "credentials", issued, "--new-hash-key", check=False)
     new = file.read_text()
     shutil.rmtree(file.parent)
     execute(program, "credentials", issued)

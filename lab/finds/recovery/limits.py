@@ -3,6 +3,7 @@
 What a restore, an operator's wrong word or a missing `spool` folder still loses.
 
 The argument names a case below. Each says what CONTROL=1 leaves out. The script needs root.
+With `no-spool` after it, the usual flag is one that is written by hand, and names no folder.
 """
 
 import os
@@ -51,7 +52,9 @@ def is_missed(broken_at: float) -> bool:
 def with_the_usual_flag(name: str) -> App:
     """It names no spool folder itself."""
     flag = rig.administer("agent-flag", "--name", name).stdout.strip()
-    words = [flag if "-javaagent:" in str(it) else it for it in rig.java(name, "")]
+    words = rig.java(name, "")
+    if sys.argv[2:] != ["no-spool"]:
+        words = [flag if "-javaagent:" in str(it) else it for it in words]
     app = App(name, [*words, "Steps"], rig.work / f"{name}.out")
     rig.programs.append(app)
     app.wait_for("UP")

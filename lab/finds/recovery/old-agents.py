@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """
 A JVM runs under the agent of each release named (all earlier ones unless given), beside present monitors.
-It must say that it was refused, and lie under a gap. Its application runs on.
+From 0.8.0 on, each violation must be reported. An older one must say that it was refused, and lie under a gap.
+Its application runs on in both cases.
 OLD_010, OLD_020 and so on may name built checkouts.
 """
 
@@ -12,6 +13,8 @@ import time
 
 from harness.builds import RELEASES, build_release
 from harness.setups.upkeep import PAID, Rig
+
+TOO_OLD = list(RELEASES)[: list(RELEASES).index("0.8.0")]
 
 
 def check(rig: Rig, name: str, first: int) -> list[str]:
@@ -29,9 +32,13 @@ def check(rig: Rig, name: str, first: int) -> list[str]:
         "the application did not run on": len(app.flows()) > flows and app.process.returncode == 0,
         "a report is false": not result["false"],
         "a violation has neither a report nor a gap": not result["silent"],
-        "nothing was judged": result["under a gap"] > 0,
-        "it was not refused": bool(refusals) and not result["reported"],
     }
+    if name in TOO_OLD:
+        demands["nothing was judged"] = result["under a gap"] > 0
+        demands["it was not refused"] = bool(refusals) and not result["reported"]
+    else:
+        demands["it was refused"] = not refusals
+        demands["not all was reported"] = result["reported"] > 0 and not result["under a gap"]
     return [fault for fault, met in demands.items() if not met]
 
 
@@ -43,5 +50,5 @@ with Rig() as rig:
     faults = {name: check(rig, name, 10_000 * (at + 1)) for at, name in enumerate(names)}
     rig.run("gaps")
 for name, own in faults.items():
-    print(f"{name}:", "; ".join(own) or "refused under a gap")
+    print(f"{name}:", "; ".join(own) or ("refused under a gap" if name in TOO_OLD else "checked"))
 sys.exit(1 if any(faults.values()) else 0)

@@ -4,6 +4,7 @@
 busy     It persists payments, and the monitored JVM recovers them and releases. Before that, some actor has persisted 3,000 events at once.
 forward  It recovers bookings, and persists their payments. The monitored JVM recovers those within the window.
 unseen   The same, but no monitored actor ever reads what it has written. The rules declare the journal unmonitored.
+undeclared  The same with no such declaration.
 
 CONTROL=1 gives it an agent.
 """
@@ -48,7 +49,7 @@ with FleetRun(RULES) as run:
     else:
         each(shop, "Book", "stop")
     each(till, "Pay", "stop")
-    if HOW != "unseen":
+    if HOW not in ("unseen", "undeclared"):
         each(shop, "Hop", "Release@own:dock")
     if {line.split()[1] for line in till.lines("held")} != {"0" if HOW == "busy" else "1"}:
         give_up("the two JVMs do not share their journal")

@@ -11,6 +11,7 @@ import io.causeline.rules.RuleException;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WronglyGoneTest {
   private final Scene scene =
@@ -27,6 +28,20 @@ class WronglyGoneTest {
   /** The monitors have the same records as if it had died at the operator's word. */
   @Test
   void aReportThatANodeWhichOnlyReceivesCouldUndoNamesThatAssumption() throws RuleException {
+    assertThat(reportsBesideANodeThatOnlyReceives())
+        .allMatch(Report::pages)
+        .map(Report::assumptions)
+        .containsExactly(List.of(), List.of(Report.NODES_GONE));
+  }
+
+  @Test
+  @ExpectedToFail(value = "gale-1-false-report", withExceptions = AssertionError.class)
+  void anEventOnANodeThatOnlyReceivesIsNotReportedAsMissing() throws RuleException {
+    assertThat(reportsBesideANodeThatOnlyReceives()).hasSize(1);
+  }
+
+  /** Only the first release is never received. */
+  private static List<Report> reportsBesideANodeThatOnlyReceives() throws RuleException {
     Scene flow =
         new Scene(
             "rule r { when Dock sends Release(shipment: s)"
@@ -40,11 +55,7 @@ class WronglyGoneTest {
     flow.pass(ofSeconds(10));
     flow.west.start("Truck", 1).receives(flow.east.start("Dock", 1).wakes().sends(new Release(7)));
     flow.pass(ofSeconds(10));
-
-    assertThat(flow.reports())
-        .allMatch(Report::pages)
-        .map(Report::assumptions)
-        .containsExactly(List.of(), List.of(Report.NODES_GONE));
+    return flow.reports();
   }
 
   @Test

@@ -44,7 +44,6 @@ final class Churn {
 
   private void play() {
     world.workload.hasLongFlows = true;
-    world.oracle.sparesHealthyTime = false;
     world.monitors.forEach(SimMonitor::start);
     for (int nodes = 0; nodes < 6; nodes++) {
       world.addAgent();

@@ -48,9 +48,6 @@ final class Oracle {
   /** What is settled after the rules were removed is no violation. */
   long rulesEndAt = Long.MAX_VALUE;
 
-  /** Under faults with no limit, old records may be lost before a late pass has read them. */
-  boolean sparesHealthyTime = true;
-
   /** The longest that a violation has waited for its report or gap. */
   long longestWait;
 
@@ -160,8 +157,7 @@ final class Oracle {
    */
   void checkSparesHealthyTime(Gap gap) {
     long now = world.timeline.now();
-    if (!sparesHealthyTime
-        || !healthy.isEnteredBy(gap, now)
+    if (!healthy.isEnteredBy(gap, now)
         || gap.cause() == Cause.RAN_UNHEARD
         || gap.cause() == Cause.NOT_STORED) {
       return;

@@ -432,9 +432,21 @@ class SingleFaultsTest {
     monitor.writesHang = false;
     pass(5 * SECOND);
 
+    assertThat(world.ledger.refusals).isPositive();
     // The monitor gets its share back, still has no room, and rightly flags the present.
     assertThat(world.ledger.gaps.values())
+        .isNotEmpty()
         .allMatch(gap -> Times.micros(gap.from()) >= passed - 2 * SECOND);
+
+    // The ledger takes nothing more from the refused engine, so another must judge its share.
+    monitor.outOfRoom = false;
+    pass(20 * SECOND);
+    int refusals = world.ledger.refusals;
+    pass(10 * SECOND);
+    assertThat(world.ledger.refusals).isEqualTo(refusals);
+    assertThat(world.ledger.view().overallCheckedThrough())
+        .isGreaterThan(world.timeline.now() - 3 * SECOND);
+    assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);
   }
 
   @Test

@@ -8,14 +8,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointScheduleTest {
   private static final long SECOND = 1_000_000;
 
   private static final CheckpointSchedule.Pace USUAL = CheckpointSchedule.Pace.of(false, 26);
 
-  @Test
-  void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds() {
+  /** A takeover must replay all that came since, so no burst may put them off (noted-56). */
+  @ParameterizedTest
+  @ValueSource(ints = {26, 50, 100})
+  void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds(int load) {
+    var pace = CheckpointSchedule.Pace.of(false, load);
     var schedule = new CheckpointSchedule();
     IntPredicate own = partition -> partition % 5 == 0;
     long[] takenAt = new long[Keys.PARTITIONS];
@@ -24,7 +29,7 @@ class CheckpointScheduleTest {
     }
     List<Integer> sizes = new ArrayList<>();
     for (long now = 0; now < 30 * SECOND; now += SECOND / 20) {
-      List<Integer> due = schedule.takeDue(now, USUAL, 8, own, own);
+      List<Integer> due = schedule.takeDue(now, pace, 8, own, own);
       for (int partition : due) {
         assertThat(now - takenAt[partition]).isLessThanOrEqualTo(3 * SECOND);
         takenAt[partition] = now;

@@ -19,6 +19,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's pings and batches, beside a monitor that answers within a millisecond while it runs. */
 class PingsTest {
@@ -101,9 +102,25 @@ class PingsTest {
   @ParameterizedTest
   @CsvSource({"700, 0", "1000, 600", "500, 0", "500, 425", "5000, 600", "5000, 425", "40000, 600"})
   void slowAnswersDoNotVouchForAFrozenNode(int slowFor, int delay) {
+    freezeBehindSlowAnswers(400, slowFor, delay);
+  }
+
+  @Test
+  @ExpectedToFail(value = "freeze-behind-a-slow-link", withExceptions = AssertionError.class)
+  void norDoTheyForALongerFreeze() {
+    freezeBehindSlowAnswers(600, 5_000, 600);
+  }
+
+  @Test
+  @ExpectedToFail(value = "brief-freeze", withExceptions = AssertionError.class)
+  void norForOneThatIsAsBriefAsAPingsJitter() {
+    freezeBehindSlowAnswers(40, 500, 45);
+  }
+
+  private void freezeBehindSlowAnswers(int frozenFor, int slowFor, int delay) {
     for (int phase = 0; phase < 200; phase += 20) {
       run(3_000 + phase);
-      clusterMicros += 400_000;
+      clusterMicros += frozenFor * 1_000L;
       delayMillis = delay;
       answersFrom = delay == 0 ? millis + slowFor : 0;
       run(slowFor);
