@@ -402,7 +402,10 @@ class Judge(Check):
                 if (
                     due
                     and not due[5]
-                    and not any(seen < due[2] + 3 and due[2] <= until and covers(rule, e) for seen, until, covers in shown)
+                    and not any(
+                        seen < due[2] + 3 and due[2] <= until and covers(rule, e)
+                        for seen, until, covers in shown
+                    )
                 ):
                     held = [[it for it in each if it[0] <= due[4]] for each in gaps]
                     if not any(each and each[-1][2] for each in held):

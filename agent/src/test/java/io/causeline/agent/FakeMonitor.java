@@ -145,14 +145,11 @@ final class FakeMonitor implements AutoCloseable {
       DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       AgentMessage.Hello hello = (AgentMessage.Hello) AgentMessages.read(in);
       Session node = nodes.computeIfAbsent(hello.token(), token -> register(hello.name()));
-      say(socket, silences,
-              new AgentMessage.Welcome(
-                  CLUSTER,
-                  node.node(),
-                  node.joinedAt(),
-                  0,
-                  node.next().get(),
-                  List.of(address())));
+      say(
+          socket,
+          silences,
+          new AgentMessage.Welcome(
+              CLUSTER, node.node(), node.joinedAt(), 0, node.next().get(), List.of(address())));
       say(socket, silences, new AgentMessage.Plan(plan.encode(), false, 0));
       while (true) {
         AgentMessage message = AgentMessages.read(in);
@@ -176,7 +173,8 @@ final class FakeMonitor implements AutoCloseable {
     }
   }
 
-  private static void say(Socket socket, Silences silences, AgentMessage message) throws IOException {
+  private static void say(Socket socket, Silences silences, AgentMessage message)
+      throws IOException {
     socket.getOutputStream().write(AgentMessages.encode(message));
     silences.spoke();
   }

@@ -187,7 +187,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         verdicts.stream()
             .filter(
                 it ->
-                    STRICT || !twists.contains(Twist.UNRELATED_DEATH)
+                    STRICT
+                        || !twists.contains(Twist.UNRELATED_DEATH)
                         || !monitors.givenUp.onlyLiesBetween(it, gaps, 2L * agents.clockError))
             .toList();
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(own).ifPresent(faults::add);

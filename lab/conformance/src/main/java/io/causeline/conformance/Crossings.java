@@ -69,9 +69,12 @@ final class Crossings {
       crossings.all().forEach(crossings::takeStampOff);
       recording.reorder(crossings.inOrder);
       if (twists.stream().allMatch(it -> it == Twist.EXITS || Twist.HARMLESS.contains(it))) {
-        crossings.positionOf.forEach((write, position) -> {
-          if (!crossings.unsure.contains(position)) { recording.linked.add(write); }
-        });
+        crossings.positionOf.forEach(
+            (write, position) -> {
+              if (!crossings.unsure.contains(position)) {
+                recording.linked.add(write);
+              }
+            });
       }
     }
   }
@@ -169,11 +172,18 @@ final class Crossings {
     long told = goesAwry() ? 0 : proof;
     Entry placing = addOutcome(send, dice.pick(0, 2, 150, 3_000) * 1_000L);
     mark(placing, Mark.PLACED, placed ? position : 0, told, outcome.ordinal(), send, 0, 0);
-    notePosition(send, position, outcome == WriteOutcome.ONCE && told == proof && areTrue(reads, position, proof));
+    notePosition(
+        send,
+        position,
+        outcome == WriteOutcome.ONCE && told == proof && areTrue(reads, position, proof));
   }
 
   private static boolean areTrue(List<Entry> reads, long position, long proof) {
-    return reads.stream().allMatch(read -> Objects.requireNonNull(read.shape).mark() == Mark.READ && read.values.subList(0, 2).equals(List.of(position, proof)));
+    return reads.stream()
+        .allMatch(
+            read ->
+                Objects.requireNonNull(read.shape).mark() == Mark.READ
+                    && read.values.subList(0, 2).equals(List.of(position, proof)));
   }
 
   private void notePosition(Entry write, long position, boolean isSure) {

@@ -204,13 +204,13 @@ final class Monitors {
 
   private void take(Arrival arrival) {
     taken.add(arrival);
-      BatchHeader header = BatchHeader.read(arrival.batch());
-      watermarks[arrival.node() - 1] = header.watermark();
-      if (header.last()) {
-        setStatus(arrival.node(), Status.EXITED, header.watermark());
-      } else if (now - header.watermark() < BACK_WITHIN_MICROS) {
-        setStatus(arrival.node(), Status.LIVE, 0);
-      }
+    BatchHeader header = BatchHeader.read(arrival.batch());
+    watermarks[arrival.node() - 1] = header.watermark();
+    if (header.last()) {
+      setStatus(arrival.node(), Status.EXITED, header.watermark());
+    } else if (now - header.watermark() < BACK_WITHIN_MICROS) {
+      setStatus(arrival.node(), Status.LIVE, 0);
+    }
   }
 
   /**
@@ -302,7 +302,7 @@ final class Monitors {
     // or a lost batch.
     boolean waitsAddUp =
         twists.contains(Twist.SLOW_STEPS)
- || twists.containsAll(Set.of(Twist.LATE_NODES, Twist.LOST_BATCHES))
+            || twists.containsAll(Set.of(Twist.LATE_NODES, Twist.LOST_BATCHES))
             || ((twists.contains(Twist.CROSSINGS) || twists.contains(Twist.FULL_LOG))
                 && sliceIsLate);
     if (!Collections.disjoint(twists, MAY_RUN_LATE)

@@ -38,7 +38,8 @@ final class News {
     boolean isMark = entry.shape != null && entry.shape.mark() != Mark.NONE;
     long ofOwnWork = cause.onStrand || !cause.who.equals(entry.who) ? cause.clock : 0;
     return switch (entry.kind) {
-      case STEP, TENTATIVE, JOIN, WAIT -> isMark ? entry.clock : stamps.of(entry.cause, cause.clock);
+      case STEP, TENTATIVE, JOIN, WAIT ->
+          isMark ? entry.clock : stamps.of(entry.cause, cause.clock);
       case SEND -> ofOwnWork;
       case ASIDE -> isMark ? entry.clock : ofOwnWork;
       default -> entry.clock;

@@ -125,7 +125,11 @@ final class RandomRules {
   /** A rule that a denied order breaks. */
   private String aboutAnOrder() {
     return "  when any %s Base\n  must not be concurrent with any %s %s within %s\n"
-        .formatted(dice.pick("sends", "receives"), dice.pick("sends", "receives"), dice.pick("A", "B"), time());
+        .formatted(
+            dice.pick("sends", "receives"),
+            dice.pick("sends", "receives"),
+            dice.pick("A", "B"),
+            time());
   }
 
   /** A rule about one entity's own events, which a twin on a lost node could change. */

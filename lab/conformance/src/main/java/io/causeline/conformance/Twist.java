@@ -425,7 +425,9 @@ enum Twist {
     }
   }
 
-  /** News counts most in long mailboxes. The other faults go, since a guess could hide under them. */
+  /**
+   * News counts most in long mailboxes. The other faults go, since a guess could hide under them.
+   */
   static void addEarlyStamps(long seed, Set<Twist> twists) {
     if (seed >= FIRST_EARLY && seed < FIRST_EARLY + 1_000_000_000_000L) {
       twists.retainAll(HARMLESS);

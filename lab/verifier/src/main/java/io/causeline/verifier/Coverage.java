@@ -89,7 +89,8 @@ final class Coverage {
   long toldSince(Clause clause, Trigger trigger, long tolerance, long reportSeenAt) {
     for (long told = reportSeenAt; ; ) {
       long needed = told - tolerance;
-      long earlier = seenAt(clause, trigger, tolerance, false, (span, left) -> span.shownUntil >= needed);
+      long earlier =
+          seenAt(clause, trigger, tolerance, false, (span, left) -> span.shownUntil >= needed);
       if (earlier >= told) {
         return told;
       }
@@ -116,7 +117,9 @@ final class Coverage {
     return seenAt(clause, trigger, tolerance, true, (span, left) -> true) != Window.NEVER;
   }
 
-  /** {@code counts} gets a span, and how many triggers late checking has left in the key's range. */
+  /**
+   * {@code counts} gets a span, and how many triggers late checking has left in the key's range.
+   */
   private long seenAt(
       Clause clause,
       Trigger trigger,

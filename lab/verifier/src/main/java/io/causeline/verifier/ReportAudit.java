@@ -195,7 +195,8 @@ final class ReportAudit {
 
   private boolean mayDiffer(Trigger trigger, int variable, Triggers triggers) {
     return triggers.possibleAt(trigger.event(), desk).stream()
-        .anyMatch(other -> !Objects.equals(other.bindings()[variable], trigger.bindings()[variable]));
+        .anyMatch(
+            other -> !Objects.equals(other.bindings()[variable], trigger.bindings()[variable]));
   }
 
   void fail(Tally tally, Failure kind, String why) {

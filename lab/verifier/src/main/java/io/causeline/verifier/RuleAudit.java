@@ -347,7 +347,8 @@ final class RuleAudit {
     long reportSeenAt = report == null ? Window.NEVER : timeline.seenAt(report);
     long toldAt =
         ways.stream()
-            .mapToLong(way -> gapsEverSeen.toldSince(clause, way.trigger, desk.tolerance(), reportSeenAt))
+            .mapToLong(
+                way -> gapsEverSeen.toldSince(clause, way.trigger, desk.tolerance(), reportSeenAt))
             .min()
             .orElseThrow();
     into.violations++;
@@ -389,7 +390,11 @@ final class RuleAudit {
           desk.strands().causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {
       String denial =
-          ways.stream().allMatch(way -> standingGaps.seenAt(clause, way.trigger, desk.tolerance()) == Window.NEVER)
+          ways.stream()
+                  .allMatch(
+                      way ->
+                          standingGaps.seenAt(clause, way.trigger, desk.tolerance())
+                              == Window.NEVER)
               ? ""
               : ": its gaps say that late checking left none";
       into.fail(Failure.MISSED, () -> describe(clause, first) + denial);

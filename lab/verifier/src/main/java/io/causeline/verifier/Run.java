@@ -198,7 +198,9 @@ final class Run {
 
   /** Whether this is a write that a chain need not follow. */
   boolean isExit(int event) {
-    return isSend(event) && schema.messages().get(type(event)).isExit() && !linkedWrites.contains(new Verifier.Write(node(event), time(event)));
+    return isSend(event)
+        && schema.messages().get(type(event)).isExit()
+        && !linkedWrites.contains(new Verifier.Write(node(event), time(event)));
   }
 
   boolean isPersists(int event) {

@@ -46,7 +46,8 @@ final class Triggers {
 
   /** Those that it would have if any earlier event could be ordered before it, as beside a loss. */
   List<Trigger> possibleAt(int event, Desk desk) {
-    return new Search(event, desk, false).from(last.matches(event, new Object[rule.variables().size()]));
+    return new Search(event, desk, false)
+        .from(last.matches(event, new Object[rule.variables().size()]));
   }
 
   private final class Search {
@@ -75,7 +76,7 @@ final class Triggers {
       } else {
         Candidates next = earlier.get(path.size() - 1);
         long latest = desk.run().time(event) + (needsOrder ? 0 : desk.tolerance());
- Slice slice = next.between(match.bindings(), Long.MIN_VALUE, latest);
+        Slice slice = next.between(match.bindings(), Long.MIN_VALUE, latest);
         for (int i = slice.to() - 1; i >= slice.from() && !isFound(match); i--) {
           int candidate = next.event(i);
           for (Match longer : next.matcher.matches(candidate, match.bindings())) {

@@ -95,7 +95,9 @@ class CoverageTest {
             .onlyBeforeJoining();
     var last = new Trigger(run.size - 1, new Object[] {value(), value()}, Answer.YES);
     for (long from : List.of(START, START + MICROS / 2)) {
-      var coverage = new Coverage(run, rule, Hashes.NONE, List.of(new Span(outage, from, now, 1, Window.NEVER)));
+      var coverage =
+          new Coverage(
+              run, rule, Hashes.NONE, List.of(new Span(outage, from, now, 1, Window.NEVER)));
       assertThat(coverage.seenAt(clause, last, 0)).isEqualTo(from == START ? 1 : Window.NEVER);
     }
   }

@@ -64,12 +64,27 @@ class RaceSuspectsTest {
   private static Report suspect() {
     List<Event> events = List.of(sendOf("Release"), sendOf("Cancel"));
     return new Report(
-            "s", "r", 1, "", "", Map.of("s", 7L), "Release", List.of("Cancel"), null, false, null, AT, AT, events, List.of())
+            "s",
+            "r",
+            1,
+            "",
+            "",
+            Map.of("s", 7L),
+            "Release",
+            List.of("Cancel"),
+            null,
+            false,
+            null,
+            AT,
+            AT,
+            events,
+            List.of())
         .hangingOn(new HangsOn("g", "lost", null, null, null));
   }
 
   private static Event sendOf(String message) {
     Map<String, Object> fields = Map.of("shipment", 7L);
-    return new Event(message, Event.Kind.SEND, "east", null, null, null, null, false, message, fields, AT);
+    return new Event(
+        message, Event.Kind.SEND, "east", null, null, null, null, false, message, fields, AT);
   }
 }
