@@ -131,7 +131,7 @@ final class FakeMonitor implements AutoCloseable {
           sockets.add(socket);
           readers.add(daemon(() -> serve(socket, silences)));
         } catch (SocketTimeoutException none) {
-          continue;
+          // The timeout only lets this thread notice that it was held up.
         }
       }
     } catch (IOException closed) {
