@@ -10,4 +10,4 @@
 
 **Test.** `BlindspotsTest` with the hideout `GATEWAY`, and the find of this name.
 
-**Cost.** With that declaration, a violation whose past has a stamped call within its window is a suspect, even if the call was direct. That is the find unmonitored-doubts-linked-responses.
+**Cost.** With that declaration, a violation whose past has a stamped call within its window is a suspect, unless [the call is shown to be direct](unmonitored-doubts-linked-responses.md).

@@ -31,6 +31,12 @@ object CallClaims {
   /** The headers of a call put the first before the second. */
   def byHeaders(first: Note, second: Note): Unit = if (linked) Claims.before(first, second) else crosses(first, second)
 
+  /** The same, and the records show whether the call was direct. */
+  def byHeaders(first: Note, second: Note, isDirect: Boolean): Unit = { byHeaders(first, second); direct(second, linked && isDirect) }
+
+  /** Whether the records show that each call in the note's past went straight to a server with the agent. */
+  private def direct(note: Note, shown: Boolean): Unit = claim(note, "follows only direct calls:", shown.toString)
+
   /** Only a call puts the first before the second. */
   def crosses(first: Note, second: Note): Unit = claim(first, "crosses to", second.id)
 

@@ -142,8 +142,8 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
   private def async(channel: Channel): Unit = {
     def once() = (markAnd(ClientCalls.asyncUnaryCall(call(channel), "x", marking(atClient))), atServer.next(), atClient.next(), atClient.next())
     val (asked, served, heard, ended) = once()
-    byHeaders(asked, served)
-    byHeaders(served, heard)
+    byHeaders(asked, served, isDirect = true)
+    byHeaders(served, heard, isDirect = true)
     Claims.before(asked, heard)
     Claims.before(heard, ended)
     val (_, servedNext, heardNext, _) = once()
@@ -159,8 +159,8 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
   private def waits(answer: => String): Unit = {
     val (asked, _, heard) = step((mark(), answer, mark()))
     val served = atServer.next()
-    byHeaders(asked, served)
-    byHeaders(served, heard)
+    byHeaders(asked, served, isDirect = true)
+    byHeaders(served, heard, isDirect = true)
   }
 
   private def iterator(channel: Channel): Unit = {
@@ -189,9 +189,9 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
     val asked = markAnd(ClientCalls.asyncUnaryCall(channel.newCall(unary, options), "x", marking(atClient)))
     val allowed = markAnd(take(appliers).apply(new Metadata))
     val (served, heard, _) = (atServer.next(), atClient.next(), atClient.next())
-    byHeaders(asked, served)
+    byHeaders(asked, served, isDirect = true)
     byHeaders(allowed, served)
-    byHeaders(served, heard)
+    byHeaders(served, heard, isDirect = true)
     step(ClientCalls.blockingUnaryCall(channel, unary, CallOptions.DEFAULT, "x"))
     val servedNext = atServer.next()
     apart(asked, servedNext)

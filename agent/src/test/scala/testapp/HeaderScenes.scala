@@ -55,8 +55,8 @@ final class HeaderScenes(shared: Shared) extends TwoEnds(shared) {
         answer { stamps => assert(stamps.size == (if (linked) 1 else 0)); "" }
         answer(stamps => ok(request(function, stamps)))
         val served = atServer.next()
-        byHeaders(asked, served)
-        byHeaders(served, atClient.next())
+        byHeaders(asked, served, isDirect = false)
+        byHeaders(served, atClient.next(), isDirect = false)
       }
       for ((how, spoil) <- List[(String, String => String)]("forged" -> forge, "cut" -> (_.dropRight(1)), "garbled" -> (_.dropRight(2) + "%%")))
         play(s"$name-$how") {
@@ -84,7 +84,7 @@ final class HeaderScenes(shared: Shared) extends TwoEnds(shared) {
       markAnd(jdk.sendAsync(JdkRequest.newBuilder(URI.create(listed)).build(), body))
       answer(stamps => head("HTTP/1.1 302 Found", s"Location: $unlisted" :: request(function, stamps)))
       answer(_ => ok(Nil))
-      byHeaders(atServer.next(), atClient.next())
+      byHeaders(atServer.next(), atClient.next(), isDirect = false)
     }
     playBuffered(listed, function)
     assert(request(function, Nil).isEmpty)

@@ -61,7 +61,7 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
       val ofHttp2 = Map("http2" -> through(connection.http2WithPriorKnowledge()), "jdk2" -> new JdkClient(HttpClient.Version.HTTP_2))
       for ((name, client) <- if (server == "http2") clients ++ ofHttp2 else clients)
         if (!linked || (server != "flow" && (name == "pool" || name.startsWith("jdk"))))
-          play(s"$name-calls-$server")(calls(client, s"http://127.0.0.1:$port", stampsResponse = server != "route"))
+          play(s"$name-calls-$server")(calls(client, s"http://127.0.0.1:$port", stampsResponse = server != "route", knowsAddress = server != "http2"))
     }
     for (server <- List("function", "jdk"); (name, client) <- List("pool" -> pool, "jdk" -> jdk))
       play(s"$name-shares-$server")(sharesAConnection(client, s"http://127.0.0.1:${servers(server)}"))
@@ -71,10 +71,10 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
     }
   }
 
-  private def calls(client: Client, url: String, stampsResponse: Boolean): Unit = {
+  private def calls(client: Client, url: String, stampsResponse: Boolean, knowsAddress: Boolean): Unit = {
     val asked = markAnd(client.get(s"$url/late"))
-    val respondsTo = if (stampsResponse) byHeaders _ else crosses _
-    byHeaders(asked, atServer.next())
+    val respondsTo: (Note, Note) => Unit = if (stampsResponse) byHeaders(_, _, knowsAddress) else crosses
+    byHeaders(asked, atServer.next(), knowsAddress)
     val answered = sendRest()
     val heard = atClient.next()
     respondsTo(answered, heard)

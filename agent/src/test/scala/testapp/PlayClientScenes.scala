@@ -40,7 +40,7 @@ final class PlayClientScenes(shared: Shared) extends TwoEnds(shared) {
       val answered = markAnd(shared.take(requests).sendResponseHeaders(200, -1))
       // The client says that it is done a moment before it completes the future inside.
       while (!Scene.isDone(response.toCompletableFuture)) Thread.sleep(1)
-      byHeaders(answered, shared.step { require(response.isDone); shared.mark() })
+      byHeaders(answered, shared.step { require(response.isDone); shared.mark() }, isDirect = true)
     }
     shared.play("play-streamed") {
       shared.step(get.execute(Chunks))

@@ -107,6 +107,11 @@ class CallsIT {
     if (claim[2].equals("has an outside source:")) {
       boolean outside = pastOf(first, false).stream().anyMatch(it -> markOf(it) == Mark.OUTSIDE);
       found = claim[2] + " " + outside;
+    } else if (claim[2].equals("follows only direct calls:")) {
+      found =
+          claim[2]
+              + " "
+              + pastOf(first, false).stream().filter(CallsIT::isRead).allMatch(this::isDirect);
     } else if (claim[2].equals("is a cause of")) {
       found =
           (causes(first, requireNonNull(sends.get(claim[3]))) ? claim[2] : "is no cause of")
@@ -155,8 +160,18 @@ class CallsIT {
 
   /** A read that a header has linked is none. */
   private static boolean isEntrance(Entry entry) {
-    return (markOf(entry) == Mark.READ || markOf(entry) == Mark.READ_UNTRACED)
-        && entry.cause() == 0;
+    return isRead(entry) && entry.cause() == 0;
+  }
+
+  private static boolean isRead(Entry entry) {
+    return markOf(entry) == Mark.READ || markOf(entry) == Mark.READ_UNTRACED;
+  }
+
+  private boolean isDirect(Entry read) {
+    Entry stamped = byId.get(number(read, "producer"));
+    return stamped != null
+        && number(read, "proof") != 0
+        && number(read, "proof") == number(stamped, "proof");
   }
 
   private boolean fits(Entry exit, Entry entrance) {

@@ -31,7 +31,17 @@ public final class CrossingRecorder {
   /** Call it before any byte can leave. On a thread that has entered nothing, it is a root. */
   public void write(
       Context context, Transport transport, @Nullable String place, long requestClock) {
-    recorder.send(context, new Write(transport, place, requestClock));
+    write(context, transport, place, requestClock, 0);
+  }
+
+  /** The same for a part of a linked call, with a code of the server's address. */
+  public void write(
+      Context context,
+      Transport transport,
+      @Nullable String place,
+      long requestClock,
+      long address) {
+    recorder.send(context, new Write(transport, place, requestClock, address));
   }
 
   /**
@@ -141,12 +151,14 @@ public final class CrossingRecorder {
     private final Transport transport;
     private final @Nullable String place;
     private final long requestClock;
+    private final long address;
 
-    Write(Transport transport, @Nullable String place, long requestClock) {
+    Write(Transport transport, @Nullable String place, long requestClock, long address) {
       super(Mark.WRITE, false);
       this.transport = transport;
       this.place = place;
       this.requestClock = requestClock;
+      this.address = address;
     }
 
     @Override
@@ -154,6 +166,7 @@ public final class CrossingRecorder {
       into.putWhole(transport.ordinal());
       into.put(place);
       into.putWhole(requestClock);
+      into.putWhole(address);
     }
   }
 

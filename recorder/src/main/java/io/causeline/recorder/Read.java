@@ -36,6 +36,17 @@ public record Read(
         transport, place, position, proof, partition, call, age, requestClock, producer, topicId);
   }
 
+  /**
+   * The same part, of a call that is linked.
+   *
+   * @param address a code of the server's address, as this end knows it
+   * @param stamped the id in the other end's stamp
+   */
+  public Read linked(long address, long stamped) {
+    return new Read(
+        transport, place, position, address, partition, offset, age, requestClock, stamped, topicId);
+  }
+
   public Read withAge(long millis) {
     return new Read(
         transport,

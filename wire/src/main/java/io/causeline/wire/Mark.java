@@ -12,9 +12,9 @@ public enum Mark {
   /**
    * A send into a crossing, made before any byte leaves. The place is a topic or a host. A part of
    * a call gives a clock from before its request left, or after it came. No two calls of a node
-   * have the same.
+   * have the same. A linked call's proof is a code of the server's address, as this end knows it.
    */
-  WRITE("write", "transport", "place", "requestClock"),
+  WRITE("write", "transport", "place", "requestClock", "proof"),
 
   /**
    * Says where a {@link #WRITE} to Kafka went. It is a strand of its own, whose cause is that
@@ -39,7 +39,8 @@ public enum Mark {
    * A receive from a crossing, which causes what follows. It follows the write that has the same
    * position and proof. A call's has no position, and has a cause only if a stamp came with it. The
    * age is in milliseconds. A response gives a clock from before its request left. A call's offset
-   * is the clock that its {@link #WRITE}s give, if that is sure. As a wait, it repeats an earlier
+   * is the clock that its {@link #WRITE}s give, if that is sure. A linked call's proof is as in a
+   * {@link #WRITE}, and its producer is the id in the other end's stamp. As a wait, it repeats an earlier
    * read of its node, and is no sure cause.
    */
   READ(

@@ -1,13 +1,17 @@
 package io.causeline.agent.grpc;
 
 import io.causeline.agent.hooks.CallsBack;
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.services.Addresses;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
 import io.causeline.agent.trace.services.Calls.Running;
 import io.causeline.agent.trace.services.Library;
+import io.causeline.agent.trace.services.Methods;
 import io.causeline.agent.trace.services.StampHeaders;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -18,7 +22,10 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.fields.StoredField;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** grpc-java's clients and servers, over any of its transports. */
@@ -57,7 +64,7 @@ public final class GrpcHooks {
   public static final class StartDelayed {
     @OnMethodExit
     public static void exit(@This Holder listener) {
-      listener.causelineHold(Call.make(Protocol.GRPC, null));
+      listener.causelineHold(Call.make(Protocol.GRPC, null, 0));
     }
   }
 
@@ -74,6 +81,9 @@ public final class GrpcHooks {
 
   @Hook(in = CLIENT, method = "start", library = Library.GRPC)
   public static final class StartCall {
+    private static final ClassFacts<StoredField> TARGET = Reflect.fieldNamed("target");
+    private static final Pattern PORT = Pattern.compile(":(\\d{1,5})$");
+
     @OnMethodEnter
     public static void enter(
         @This Holder client,
@@ -83,7 +93,10 @@ public final class GrpcHooks {
         @FieldValue("callOptions") Object options) {
       String host = hostOf(streams);
       Call delayed = Calls.heldBy(listener);
-      Call call = delayed == null ? Call.make(Protocol.GRPC, host) : delayed;
+      Call call = delayed == null ? Call.make(Protocol.GRPC, host, portOf(streams)) : delayed;
+      if (delayed != null) {
+        delayed.direct(host, portOf(streams));
+      }
       Object executor = Reflect.callNullable(options, "getExecutor");
       if (executor != null && executor.getClass().getName().equals(THREADLESS)) {
         call.markBlocking();
@@ -103,6 +116,20 @@ public final class GrpcHooks {
       String authority = (String) Reflect.call(channel, "authority");
       int port = authority.lastIndexOf(':');
       return port > authority.lastIndexOf(']') ? authority.substring(0, port) : authority;
+    }
+
+    /** An authority may be overridden, so it counts only if it is the channel's target too. */
+    private static int portOf(Object streams) {
+      Object channel = streams instanceof Holder holder ? holder.causelineHeld() : null;
+      if (channel == null) {
+        return 0;
+      }
+      String authority = (String) Reflect.call(channel, "authority");
+      Object target = TARGET.get(channel.getClass()).in(channel);
+      Matcher port = PORT.matcher(authority);
+      return (authority.equals(target) || ("dns:///" + authority).equals(target)) && port.find()
+          ? Integer.parseInt(port.group(1))
+          : 0;
     }
   }
 
@@ -335,11 +362,25 @@ public final class GrpcHooks {
 
   @Hook(in = TRANSPORT, method = "startWrappedCall", arity = 3, library = Library.GRPC)
   public static final class ServeCall extends CallsBack {
+    private static final ClassFacts<StoredField> CALL = Reflect.fieldNamed("call");
+
     @OnMethodEnter
     public static @Nullable Running enter(
-        @Argument(1) Object parameters, @Argument(2) Object headers) {
-      Objects.requireNonNull(Calls.heldBy(parameters)).hear(StampHeaders.takeFromGrpc(headers));
+        @Argument(1) Object parameters, @Argument(2) Object headers) throws ReflectiveOperationException {
+      Call call = Objects.requireNonNull(Calls.heldBy(parameters));
+      call.hear(StampHeaders.takeFromGrpc(headers));
+      if (call.isStamped()) {
+        call.takeAt(Addresses.own(localAddressOf(parameters)));
+      }
       return Calls.beginCallback(parameters, true);
+    }
+
+    private static @Nullable Object localAddressOf(Object parameters)
+        throws ReflectiveOperationException {
+      Object server = Objects.requireNonNull(CALL.get(parameters.getClass()).in(parameters));
+      Class<?> keys = Loaders.classBeside(server.getClass(), "io.grpc.Grpc");
+      Object key = Objects.requireNonNull(keys.getField("TRANSPORT_ATTR_LOCAL_ADDR").get(null));
+      return Methods.callNullable(Reflect.call(server, "getAttributes"), "get", key);
     }
   }
 

@@ -40,6 +40,17 @@ public final class HttpHooks {
 
   private HttpHooks() {}
 
+  @Hook(in = "stream.scaladsl.Tcp$IncomingConnection", method = Hook.CONSTRUCTOR)
+  public static final class Accept {
+    @OnMethodExit
+    public static void exit(
+        @Argument(0) @Nullable Object local, @Argument(1) @Nullable Object remote) {
+      if (local != null && remote != null) {
+        Interpreter.noteAccepted(local, remote);
+      }
+    }
+  }
+
   /** Every other way to serve a function than {@link ServeFromJava} comes to one of these. */
   @Hook(
       in = {"http.scaladsl.HttpExt", "http.scaladsl.Http$IncomingConnection"},

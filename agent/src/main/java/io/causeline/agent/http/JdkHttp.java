@@ -40,7 +40,7 @@ public final class JdkHttp {
   private static final Listeners BODIES =
       new Listeners("java.net.http.HttpResponse$BodySubscriber");
 
-  private record Requests(Method uri, Method body, Method setSystemHeader) {}
+  private record Requests(Method uri, Method body, Method proxy, Method setSystemHeader) {}
 
   private static final ClassFacts<Requests> REQUESTS = ClassFacts.from(JdkHttp::methodsOf);
 
@@ -49,13 +49,15 @@ public final class JdkHttp {
   /** Records a request. A redirect or a retry is a further one of the same call. */
   public static Call send(Holder exchanges, Object request) throws ReflectiveOperationException {
     Requests methods = REQUESTS.get(request.getClass());
-    String host = methods.uri.invoke(request) instanceof URI address ? address.getHost() : null;
+    URI uri = (URI) methods.uri.invoke(request);
+    String host = uri == null ? null : uri.getHost();
+    int port = uri == null || methods.proxy.invoke(request) != null ? 0 : portOf(uri);
     Call call = Calls.heldBy(exchanges);
     if (call == null) {
-      call = Call.make(Protocol.HTTP, host);
+      call = Call.make(Protocol.HTTP, host, port);
       exchanges.causelineHold(call);
     } else {
-      call.makeAgain();
+      call.makeAgain(host, port);
     }
     // A redirected request starts with none of the system's headers.
     Object body = ((Optional<?>) methods.body.invoke(request)).orElse(null);
@@ -67,11 +69,15 @@ public final class JdkHttp {
     return call;
   }
 
+  private static int portOf(URI uri) {
+    return uri.getPort() >= 0 ? uri.getPort() : "https".equalsIgnoreCase(uri.getScheme()) ? 443 : 80;
+  }
+
   /** The same for a URL's connection. A response or a failure has led to any but its first. */
   public static void sendByUrl(Holder connection) {
     Calls.read(connection);
     String host = ((URLConnection) connection).getURL().getHost();
-    connection.causelineHold(Call.make(Protocol.HTTP, host));
+    connection.causelineHold(Call.make(Protocol.HTTP, host, 0));
   }
 
   /** Notes a response's status and stamp. Returns its headers without that. */
@@ -126,7 +132,10 @@ public final class JdkHttp {
     try {
       Method setHeader = request.getDeclaredMethod("setSystemHeader", String.class, String.class);
       setHeader.setAccessible(true);
-      return new Requests(request.getMethod("uri"), request.getMethod("bodyPublisher"), setHeader);
+      Method proxy = request.getDeclaredMethod("proxy");
+      proxy.setAccessible(true);
+      return new Requests(
+          request.getMethod("uri"), request.getMethod("bodyPublisher"), proxy, setHeader);
     } catch (NoSuchMethodException e) {
       throw new LinkageError(request.getName(), e);
     }

@@ -1,9 +1,13 @@
 package io.causeline.agent.http;
 
 import io.causeline.agent.hooks.Leaves;
+import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.services.Addresses;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
@@ -17,9 +21,11 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.CallStamps;
+import io.causeline.recorder.fields.StoredField;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The JDK's HTTP server, {@code com.sun.net.httpserver}. */
@@ -27,7 +33,20 @@ public final class JdkServerHooks {
   private static final String SERVER = "sun.net.httpserver.";
   private static final String EXCHANGE = SERVER + "ExchangeImpl";
 
+  private static final ClassFacts<StoredField> CHANNEL = Reflect.fieldNamed("chan");
+
+  /** The latest linked call on each connection, by its channel. */
+  private static final IdentityTable<Call> LINKED = new IdentityTable<>();
+
   private JdkServerHooks() {}
+
+  private static void readBody(@Nullable Object channel) {
+    if (Frames.current().top().hasPast()) {
+      Call part = Call.servedByNow(Protocol.HTTP);
+      part.shareConnection(channel == null ? null : LINKED.get(channel));
+      part.read();
+    }
+  }
 
   /** One request's task. By default a single thread runs them all. */
   @Hook(in = SERVER + "ServerImpl$Exchange", method = "run", library = Library.JDK_HTTP)
@@ -52,24 +71,31 @@ public final class JdkServerHooks {
   @Hook(in = EXCHANGE, method = Hook.CONSTRUCTOR, library = Library.JDK_HTTP)
   public static final class ReadRequest {
     @OnMethodExit
-    public static void exit(@This Holder exchange, @FieldValue("req") Holder request) {
-      exchange.causelineHold(Call.serve(Protocol.HTTP, (String) request.causelineHeld()));
+    public static void exit(@This Holder exchange, @FieldValue("req") Holder request, @FieldValue("connection") Object connection) {
+      Call call = Call.serve(Protocol.HTTP, (String) request.causelineHeld());
+      if (call.isStamped()) {
+        call.takeAt(Addresses.own(Reflect.callNullable(exchange, "getLocalAddress")));
+        LINKED.update(Objects.requireNonNull(CHANNEL.get(connection.getClass()).in(connection)), earlier -> call);
+      }
+      exchange.causelineHold(call);
       Calls.read(exchange);
     }
   }
 
   /** The headers come this way too, before the request's strand has a past. */
-  @Hook(
-      in = {SERVER + "Request$ReadStream", SERVER + "SSLStreams$InputStream"},
-      method = "read",
-      arity = 3,
-      library = Library.JDK_HTTP)
+  @Hook(in = SERVER + "Request$ReadStream", method = "read", arity = 3, library = Library.JDK_HTTP)
   public static final class ReadRequestBody {
     @OnMethodExit(onThrow = true)
-    public static void exit() {
-      if (Frames.current().top().hasPast()) {
-        Call.servedByNow(Protocol.HTTP).read();
-      }
+    public static void exit(@FieldValue("channel") Object channel) {
+      readBody(channel);
+    }
+  }
+
+  @Hook(in = SERVER + "SSLStreams$InputStream", method = "read", arity = 3, library = Library.JDK_HTTP)
+  public static final class ReadEncryptedBody {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@FieldValue("this$0") Object streams) {
+      readBody(CHANNEL.get(streams.getClass()).in(streams));
     }
   }
 

@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.services.Addresses;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
@@ -45,6 +46,12 @@ public final class PlayHooks {
     return (String) Reflect.call(request, "getUri", "getHost");
   }
 
+  private static int portOf(Object request, @Nullable Object proxy) {
+    return proxy == null && Reflect.callNullable(request, "getAddress") == null
+        ? (Integer) Reflect.call(request, "getUri", "getExplicitPort")
+        : 0;
+  }
+
   /** Each attempt renders the request anew, so a redirect carries no stamp along. */
   private static void stamp(Call call, Object request, @Nullable Object rendered) {
     Object message = rendered == null ? null : Reflect.call(rendered, "getHttpRequest");
@@ -57,8 +64,10 @@ public final class PlayHooks {
   @Hook(in = "play.core.server.netty.PlayRequestHandler", method = "handle", library = Library.PLAY)
   public static final class ServeOnNetty extends Handles {
     @OnMethodEnter
-    public static RequestHandling enter(@Argument(1) Object request) {
-      return new RequestHandling(StampHeaders.takeFromNetty(request), true);
+    public static RequestHandling enter(@Argument(0) Object channel, @Argument(1) Object request) {
+      String stamp = StampHeaders.takeFromNetty(request);
+      long own = stamp == null ? 0 : Addresses.own(Reflect.callNullable(channel, "localAddress"));
+      return new RequestHandling(stamp, own, true);
     }
   }
 
@@ -108,8 +117,9 @@ public final class PlayHooks {
     public static void exit(
         @This Holder future,
         @Argument(0) Object request,
-        @FieldValue("nettyRequest") @Nullable Object rendered) {
-      Call call = Call.make(Protocol.HTTP, hostOf(request));
+        @FieldValue("nettyRequest") @Nullable Object rendered,
+        @FieldValue("proxyServer") @Nullable Object proxy) {
+      Call call = Call.make(Protocol.HTTP, hostOf(request), portOf(request, proxy));
       future.causelineHold(call);
       stamp(call, request, rendered);
     }
@@ -125,10 +135,11 @@ public final class PlayHooks {
     public static void enter(
         @This Object future,
         @Argument(0) Object request,
-        @FieldValue("nettyRequest") @Nullable Object rendered) {
+        @FieldValue("nettyRequest") @Nullable Object rendered,
+        @FieldValue("proxyServer") @Nullable Object proxy) {
       Call call = Calls.heldBy(future);
       if (call != null) {
-        call.makeAgain();
+        call.makeAgain(hostOf(request), portOf(request, proxy));
         stamp(call, request, rendered);
       }
     }

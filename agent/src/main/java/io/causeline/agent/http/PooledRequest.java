@@ -43,9 +43,17 @@ public final class PooledRequest implements InvocationHandler {
   /** Records the request, and returns it with its stamp. */
   public static Object send(Object pool, Object request) {
     String host = (String) Reflect.call(pool, "hcps", "host");
-    Call call = Call.make(Protocol.HTTP, host);
+    Call call = Call.make(Protocol.HTTP, host, portOf(Reflect.call(pool, "hcps")));
     BEING_MADE.set(call);
     return stamped(request, call.stampRequest(host, isWhole(request)));
+  }
+
+  /** Any transport but the plain one may connect elsewhere. */
+  private static int portOf(Object target) {
+    Object transport = Reflect.call(target, "setup", "settings", "connectionSettings", "transport");
+    return transport.getClass().getName().endsWith(".ClientTransport$TCPTransport$")
+        ? (Integer) Reflect.call(target, "port")
+        : 0;
   }
 
   /** The same for a request that the pool sends again, since its connection has failed. */

@@ -9,6 +9,7 @@ import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.services.Addresses;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Listeners;
 import io.causeline.agent.trace.services.Methods;
@@ -44,13 +45,27 @@ public final class RequestHandling {
    * Starts the run.
    *
    * @param stamp the header that came with the request
+   * @param address the server's end of its connection, as a code
    * @param isLast whether the response goes straight to the server. Otherwise a stamp would leave
    *     out whatever the application's later stages wait for
    */
-  public RequestHandling(@Nullable String stamp, boolean isLast) {
+  public RequestHandling(@Nullable String stamp, long address, boolean isLast) {
     this.isLast = isLast;
     call = Call.serve(Call.Protocol.HTTP, stamp);
+    call.takeAt(address);
     frame = call.beginRead();
+  }
+
+  private static RequestHandling onConnection(
+      @Nullable HttpConnection connection, Object request, @Nullable String stamp, boolean isLast)
+      throws ReflectiveOperationException {
+    if (connection == null || stamp == null) {
+      return new RequestHandling(stamp, 0, isLast);
+    }
+    long address = Addresses.own(Interpreter.localAddress(request));
+    RequestHandling run = new RequestHandling(stamp, address, isLast);
+    connection.noteLinked(run.call);
+    return run;
   }
 
   /** Starts on a request of Pekko HTTP. Returns that without its stamp, and the run. */
@@ -63,7 +78,7 @@ public final class RequestHandling {
       connection.noteHandler();
     }
     ServedConnection served = ServedConnection.calling();
-    RequestHandling run = new RequestHandling(stamp, true);
+    RequestHandling run = onConnection(connection, request, stamp, true);
     run.connection = connection;
     run.served = served;
     return new Object[] {bare, run};
@@ -75,7 +90,7 @@ public final class RequestHandling {
     ServedConnection served =
         Interpreter.runsLastRoute(request) ? ServedConnection.calling() : null;
     RequestHandling run =
-        new RequestHandling(connection == null ? null : connection.takeStamp(), false);
+        onConnection(connection, request, connection == null ? null : connection.takeStamp(), false);
     run.served = served;
     return run;
   }

@@ -39,7 +39,7 @@ public final class KafkaWrite extends OwnCarrier {
     this.timestamp = timestamp;
     transaction = producer.transaction;
     forFlush = producer.callbackEnds();
-    Crossings.write(Frames.current().top(), Transport.KAFKA, topic, 0, this);
+    Crossings.write(Frames.current().top(), Transport.KAFKA, topic, 0, 0, this);
     setUp = SetUp.callback();
     if (transaction != null) {
       transaction.sent();
@@ -49,7 +49,7 @@ public final class KafkaWrite extends OwnCarrier {
   /** Records a write whose placement is known already. With no topic, it may be to any. */
   static void record(Frame frame, @Nullable String topic, Placement at) {
     OwnCarrier write = new OwnCarrier();
-    Crossings.write(frame, Transport.KAFKA, topic, 0, write);
+    Crossings.write(frame, Transport.KAFKA, topic, 0, 0, write);
     place(write, at);
   }
 

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -225,10 +226,15 @@ public final class Reflect {
 
   /** Each class's instance field of this name, which it must have. */
   public static ClassFacts<StoredField> fieldNamed(String name) {
+    return field(name::equals);
+  }
+
+  /** The same for the first field whose name fits. */
+  public static ClassFacts<StoredField> field(Predicate<String> name) {
     return ClassFacts.from(
         type ->
             instanceFields(type).stream()
-                .filter(field -> field.getName().equals(name) && field.trySetAccessible())
+                .filter(field -> name.test(field.getName()) && field.trySetAccessible())
                 .map(StoredField::new)
                 .findFirst()
                 .orElseThrow());

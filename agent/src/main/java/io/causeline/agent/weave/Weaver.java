@@ -80,12 +80,13 @@ public final class Weaver extends Transformer {
         Set.of(),
         Map.of());
     // The JVM lets a module read the agent only once a woven class of it has been defined.
-    for (String name : List.of("java.net.http", "jdk.httpserver")) {
-      Module module = ModuleLayer.boot().findModule(name).orElse(null);
+    Map<String, String> hooked =
+        Map.of("java.net.http", "jdk.internal.net.http", "jdk.httpserver", "sun.net.httpserver");
+    for (Map.Entry<String, String> each : hooked.entrySet()) {
+      Module module = ModuleLayer.boot().findModule(each.getKey()).orElse(null);
       if (module != null) {
         Set<Module> agent = Set.of(Weaver.class.getModule());
-        Map<String, Set<Module>> opens =
-            name.equals("java.net.http") ? Map.of("jdk.internal.net.http", agent) : Map.of();
+        Map<String, Set<Module>> opens = Map.of(each.getValue(), agent);
         instrumentation.redefineModule(module, agent, Map.of(), opens, Set.of(), Map.of());
       }
     }

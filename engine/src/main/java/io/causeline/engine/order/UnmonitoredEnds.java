@@ -4,6 +4,8 @@ import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
 import io.causeline.rules.Unmonitored;
+import io.causeline.wire.Mark;
+import io.causeline.wire.Stamp;
 
 /**
  * Shows that none of the crossings which a rule declares {@code unmonitored} joins an event to what
@@ -13,8 +15,7 @@ public final class UnmonitoredEnds {
   private UnmonitoredEnds() {}
 
   /**
-   * Whether an event's past, or its causes, took nothing from one in this time. A call's stamp
-   * shows only that some earlier caller had an agent, since a gateway may pass it on.
+   * Whether an event's past, or its causes, took nothing from one in this time.
    */
   public static boolean noneBefore(
       Graph graph, Unmonitored declared, long event, Relation relation, long from, long to) {
@@ -25,7 +26,10 @@ public final class UnmonitoredEnds {
             relation,
             Math.max(0, from - skew),
             to + skew,
-            it -> CrossingRecord.isAnyRead(it.type) && isDeclared(it, declared))
+            it ->
+                CrossingRecord.isAnyRead(it.type)
+                    && isDeclared(it, declared)
+                    && !isDirect(graph, new CrossingRecord(it)))
         && (!declared.journal()
             || relation.causal()
             || Recoveries.areAllExplained(graph, event, from, to));
@@ -42,6 +46,18 @@ public final class UnmonitoredEnds {
         from - skew,
         to + skew,
         it -> CrossingRecord.isWrite(it.type) && isDeclared(it, declared));
+  }
+
+  /**
+   * A stamp shows only that some earlier caller had an agent, since a gateway may pass it on. None
+   * has if the address that the client called is the one at which the server took the call.
+   */
+  private static boolean isDirect(Graph graph, CrossingRecord read) {
+    long stamped = read.stampedPart();
+    return Stamp.isRecord(stamped)
+        && read.proof != 0
+        && graph.findAll(new long[] {stamped}, 0).stream()
+            .anyMatch(it -> it.type.mark() == Mark.WRITE && new CrossingRecord(it).proof == read.proof);
   }
 
   private static boolean isDeclared(Vertex record, Unmonitored declared) {

@@ -117,6 +117,11 @@ public final class CrossingRecord {
     return number("producer");
   }
 
+  /** Of a linked call's read: the write that the other end's stamp names; 0 if unknown. */
+  public long stampedPart() {
+    return transport.isRequest() || transport.isResponse() ? producer() : 0;
+  }
+
   /** A code of its Kafka topic's id, which changes if the topic is made anew; 0 if unknown. */
   public long topicId() {
     return number("topicId");

@@ -125,7 +125,7 @@ final class Crossings {
     long requested = transport.isResponse() ? dice.between(RandomRun.START_MICROS, send.clock) : 0;
     List<Entry> reads = readsOf(send);
     reads.forEach(read -> markRead(read, 0, 0, transport, null, requested));
-    mark(send, Mark.WRITE, transport.ordinal(), "host", requested);
+    mark(send, Mark.WRITE, transport.ordinal(), "host", requested, 0);
     if (transport.isRequest() && spoiler != null) {
       answerAtOnce(send, reads);
     }
@@ -167,7 +167,7 @@ final class Crossings {
       long at = isSpoilt() ? 0 : isCopy ? position << 32 : position;
       markRead(read, at, isSpoilt() ? ~proof : proof, Transport.KAFKA, topic, 0);
     }
-    mark(send, Mark.WRITE, Transport.KAFKA.ordinal(), topic, 0);
+    mark(send, Mark.WRITE, Transport.KAFKA.ordinal(), topic, 0, 0);
     boolean placed = outcome == WriteOutcome.ONCE || outcome == WriteOutcome.AT_LEAST_ONCE;
     long told = goesAwry() ? 0 : proof;
     Entry placing = addOutcome(send, dice.pick(0, 2, 150, 3_000) * 1_000L);

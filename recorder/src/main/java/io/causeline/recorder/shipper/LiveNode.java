@@ -3,6 +3,7 @@ package io.causeline.recorder.shipper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.Boot;
 import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.base.OwnThreads;
@@ -19,7 +20,6 @@ import io.causeline.recorder.shipper.link.Pings;
 import io.causeline.recorder.shipper.link.Uplink;
 import io.causeline.recorder.shipper.recovery.DeadNode;
 import io.causeline.recorder.shipper.recovery.RingFolders;
-import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Moment;
 import io.causeline.recorder.shipper.spool.Place;
 import io.causeline.recorder.shipper.spool.PlanDate;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.MockMonitor;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.base.Boot;
 import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.doubles.Transcript;
 import io.causeline.recorder.ring.Yielding;
@@ -13,7 +14,6 @@ import io.causeline.recorder.shipper.link.Uplink;
 import io.causeline.recorder.shipper.recovery.KilledJvm;
 import io.causeline.recorder.shipper.recovery.LeftRing;
 import io.causeline.recorder.shipper.recovery.RingFolders;
-import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Checksum;
 import io.causeline.recorder.shipper.spool.Label;
 import io.causeline.recorder.shipper.spool.Moment;

@@ -87,6 +87,12 @@ public final class Call {
 
   private volatile @Nullable Completion link;
 
+  /** The server's, as this end of a linked call knows it. See {@link Addresses}. */
+  private volatile long address;
+
+  /** A call on the same connection, whose stamp and address show who is at the other end. */
+  private volatile @Nullable Call beside;
+
   private @Nullable OwnCarrier lastExit;
   private long lastExitsTurn;
   private long turnOwingRead;
@@ -114,16 +120,49 @@ public final class Call {
     stamps = own;
   }
 
-  /** Records that the running code sends a request. */
-  public static Call make(Protocol protocol, @Nullable String host) {
+  /**
+   * Records that the running code sends a request.
+   *
+   * @param port 0 unless the client is known to connect to that host itself
+   */
+  public static Call make(Protocol protocol, @Nullable String host, int port) {
     Call call = new Call(protocol, true, host, newClock(), true);
+    call.address = addressOf(host, port);
     call.request = call.recordExit();
     call.unanswered = call.request;
     return call;
   }
 
+  private static long addressOf(@Nullable String host, int port) {
+    return host != null && stamps.goTo(host) ? Addresses.called(host, port) : 0;
+  }
+
+  /** Notes where a request goes that was made before its address was known. */
+  public void direct(@Nullable String toHost, int port) {
+    address = addressOf(toHost, port);
+    if (address != 0 && request != null) {
+      // Its exit lacks the address. The thread that lets it leave is not among its causes.
+      Frame frame = protocol.beginStrand();
+      try {
+        joinCauses(frame, null);
+        // No byte has left by the first exit, so it ends as a redirected one does.
+        recordAnswer(unanswered, REDIRECT);
+        request = writeIn(frame);
+        unanswered = request;
+      } finally {
+        Frame.leave(frame);
+      }
+    }
+  }
+
+  /** Notes the server's end of a linked call's connection, before its first read. */
+  public void takeAt(long ownAddress) {
+    address = ownAddress;
+  }
+
   /** Records a redirected or repeated request. */
-  public void makeAgain() {
+  public void makeAgain(@Nullable String toHost, int port) {
+    address = addressOf(toHost, port);
     unanswered = recordExitAgain();
     stampedRequest = 0;
     heard = null;
@@ -309,6 +348,12 @@ public final class Call {
   /** Says that the parts which pass here are the later ones of another. */
   public void becomePartOf(Call whole) {
     callsClock = whole.callsClock;
+    shareConnection(whole);
+  }
+
+  /** Says that the parts which pass here come from the same peer as another call's. */
+  public void shareConnection(@Nullable Call other) {
+    beside = other;
   }
 
   public void markBlocking() {
@@ -344,7 +389,7 @@ public final class Call {
   private OwnCarrier writeIn(Frame frame) {
     OwnCarrier exit = new OwnCarrier();
     Transport transport = ofClient ? protocol.request : protocol.response;
-    Crossings.write(frame, transport, host, ofClient ? callsClock : requestClock, exit);
+    Crossings.write(frame, transport, host, ofClient ? callsClock : requestClock, address, exit);
     return exit;
   }
 
@@ -372,6 +417,11 @@ public final class Call {
     }
     Transport transport = ofClient ? protocol.response : protocol.request;
     Read read = Read.ofCall(transport, host, ofClient ? requestClock : 0).within(callsClock);
+    Call known = Objects.requireNonNullElse(beside, this);
+    Stamped ofPeer = known.heard;
+    if (ofPeer != null && known.address != 0) {
+      read = read.linked(known.address, ofPeer.id());
+    }
     boolean isCause = frame.traced == null || frame.traced.role != TracedActor.Role.OPAQUE;
     Stamped stamp = heard;
     boolean links = link == null;

@@ -18,18 +18,23 @@ public final class Crossings {
 
   /** Records a write, and puts its stamp on {@code out}. */
   public static void write(
-      Frame frame, Transport transport, @Nullable String place, long requestClock, OwnCarrier out) {
+      Frame frame,
+      Transport transport,
+      @Nullable String place,
+      long requestClock,
+      long address,
+      OwnCarrier out) {
     if (frame.isRecorded()) {
       frame.untouchedRequest = false;
       frame.continuation.beforeAct();
       frame.open();
       Context context = frame.context;
-      Node.recorder().crossings().write(context, transport, place, requestClock);
+      Node.recorder().crossings().write(context, transport, place, requestClock, address);
       out.causelineCarry(context.stampId(), context.stampBits(), null);
     } else {
       // The framework's own actor has no records, so a strand takes on the past of what it does.
       frame.sendBuiltIn(BuiltIn.REQUEST, out);
-      writeAfter(out, transport, place, requestClock, out);
+      writeAfter(out, transport, place, requestClock, address, out);
     }
   }
 
@@ -39,6 +44,7 @@ public final class Crossings {
       Transport transport,
       @Nullable String place,
       long requestClock,
+      long address,
       OwnCarrier out) {
     Context context = Frames.current().context;
     context.push();
@@ -46,7 +52,7 @@ public final class Crossings {
       if (!Stamps.hasNoPast(send.record, send.tick)) {
         Node.recorder().strand(context, null, BuiltIn.REQUEST, send.record, send.tick);
       }
-      Node.recorder().crossings().write(context, transport, place, requestClock);
+      Node.recorder().crossings().write(context, transport, place, requestClock, address);
     } finally {
       context.pop();
     }

@@ -20,7 +20,7 @@ public final class Methods {
     return Objects.requireNonNull(callNullable(target, name, arguments), name);
   }
 
-  static @Nullable Object callNullable(Object target, String name, Object... arguments) {
+  public static @Nullable Object callNullable(Object target, String name, Object... arguments) {
     Map<String, Method> known = KNOWN.get(target.getClass());
     Method method = known.get(name);
     if (method == null) {

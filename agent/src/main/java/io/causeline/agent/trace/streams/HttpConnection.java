@@ -95,6 +95,13 @@ public final class HttpConnection {
     hasHandler = true;
   }
 
+  /** Notes the call that a handler has made of the latest request, which had a stamp. */
+  public void noteLinked(Call call) {
+    if (served != null) {
+      served.shareConnection(call);
+    }
+  }
+
   /**
    * A server has parsed a request's headers. It makes several copies of what holds them. Returns
    * them without the stamp, which the stages of a flow might pass on to another host.

@@ -1,13 +1,16 @@
 package io.causeline.agent.trace.streams;
 
 import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.recorder.ElementCauses;
+import io.causeline.recorder.fields.StoredField;
 import java.lang.reflect.Method;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,17 @@ public final class Interpreter {
   private record Finder(Object companion, Method current) {}
 
   private static final ClassFacts<Finder> FINDERS = ClassFacts.from(Interpreter::finderBeside);
+
+  private static final ClassFacts<Boolean> IS_SOCKET =
+      ClassFacts.from(
+          type -> Framework.isA(type, "stream.impl.io.TcpConnectionStage$TcpStreamLogic"));
+
+  /** Scala gives the field a prefix where an inner class reads it. */
+  private static final ClassFacts<StoredField> REMOTE_ADDRESS =
+      Reflect.field(name -> name.endsWith("remoteAddress"));
+
+  /** Each accepted connection's own end, by the object that its stage has for the other end. */
+  private static final IdentityTable<Object> LOCAL_ADDRESSES = new IdentityTable<>();
 
   private boolean hasOutsideSource;
   private boolean fetchesForPlugin;
@@ -83,6 +97,26 @@ public final class Interpreter {
     return running != null && running.causelineHeld() instanceof Interpreter known
         ? known.connection
         : null;
+  }
+
+  public static void noteAccepted(Object local, Object remote) {
+    LOCAL_ADDRESSES.update(remote, none -> local);
+  }
+
+  /** This end of the running stream's connection. Null unless it has exactly one. */
+  public static @Nullable Object localAddress(Object ofFramework)
+      throws ReflectiveOperationException {
+    Object remote = null;
+    for (Object stage : (Object[]) Reflect.call(Objects.requireNonNull(running(ofFramework)), "logics")) {
+      // A stage that has ended is null.
+      if (stage != null && IS_SOCKET.get(stage.getClass())) {
+        if (remote != null) {
+          return null;
+        }
+        remote = REMOTE_ADDRESS.get(stage.getClass()).in(stage);
+      }
+    }
+    return remote == null ? null : LOCAL_ADDRESSES.get(remote);
   }
 
   /** Whether the running stage is a route's, and no code of the application's gets its response. */

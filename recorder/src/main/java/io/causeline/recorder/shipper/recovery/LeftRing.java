@@ -1,8 +1,8 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.base.Boot;
 import io.causeline.recorder.base.KeyedHash;
 import io.causeline.recorder.base.Log;
-import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.PlanDate;
 import io.causeline.recorder.shipper.spool.SavedNode;
 import io.causeline.recorder.shipper.spool.SegmentFile;

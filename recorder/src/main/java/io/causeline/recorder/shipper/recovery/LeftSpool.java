@@ -1,9 +1,9 @@
 package io.causeline.recorder.shipper.recovery;
 
+import io.causeline.recorder.base.Boot;
 import io.causeline.recorder.base.Log;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.shipper.clock.MeasuredClock;
-import io.causeline.recorder.shipper.spool.Boot;
 import io.causeline.recorder.shipper.spool.Checksum;
 import io.causeline.recorder.shipper.spool.Label;
 import io.causeline.recorder.shipper.spool.PlanDate;

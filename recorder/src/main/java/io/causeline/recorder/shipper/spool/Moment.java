@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
+import io.causeline.recorder.base.Boot;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**

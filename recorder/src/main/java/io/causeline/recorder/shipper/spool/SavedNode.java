@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipper.spool;
 
+import io.causeline.recorder.base.Boot;
 import io.causeline.recorder.fields.Definition;
 import io.causeline.recorder.ring.Identity;
 import io.causeline.recorder.ring.RecordingOrder;

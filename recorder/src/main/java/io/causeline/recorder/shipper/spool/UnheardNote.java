@@ -2,6 +2,7 @@ package io.causeline.recorder.shipper.spool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.recorder.base.Boot;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.causeline.recorder.shipper.spool;
+package io.causeline.recorder.base;
 
 import java.io.IOException;
 import java.nio.file.Files;
