@@ -54,7 +54,7 @@ Each of these failed a few random cases in a million, or was found by reading be
 | An actor's steps | Their search was given up, and the chain claimed to be complete | It does not |
 
 Letting every crowd's report grow by three would need no case for late passes, but would double a hot key's reports with other requests' events.
-So a larger crowd can still lack a later match, if a takeover and not a late pass brings the nearer ones.
+So a larger crowd grows by three only [around a takeover](../bugs/gaps/crowd-at-a-takeover.md).
 
 ## Groups
 

@@ -9,6 +9,7 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
 import java.util.List;
@@ -108,6 +109,41 @@ class HotKeyTest {
 
     assertThat(scene.gaps()).isEmpty();
     assertThat(scene.reports()).hasSize(1);
+  }
+
+  /** Whoever takes over finds three nearer acks, which the stored report cannot gain. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReportGainsALaterMatchAfterATakeover(boolean byAnotherOwner) throws RuleException {
+    Scene scene =
+        new Scene(
+            "show shipment rule r { when Dock sends Release"
+                + " must be caused by Payment sends Ack within 30s }");
+    Entity busy = scene.east.start("Payment", 1);
+    for (int other = 0; other < 300; other++) {
+      busy.wakes().sends(new Ack(1));
+    }
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.west.becomes(Status.SILENT);
+    scene.pass(ofSeconds(1));
+    Entity near = scene.west.start("Payment", 2);
+    for (int other = 0; other < 3; other++) {
+      near.wakes().sends(new Ack(2));
+    }
+    scene.east.start("Dock", 3).wakes().sends(new Release(3));
+    scene.pass(ofSeconds(1));
+    assertThat(scene.reports()).hasSize(1);
+
+    scene.west.becomes(Status.LIVE);
+    if (byAnotherOwner) {
+      scene.restartMonitors();
+    }
+    scene.pass(ofSeconds(6));
+    scene.east.start("Payment", 3).wakes().sends(new Ack(3));
+    scene.pass(ofSeconds(1));
+
+    assertThat(Freight.chain(scene.reports().get(0))).contains("Payment/3 SEND Ack");
   }
 
   @Test

@@ -159,7 +159,7 @@ final class Evidence {
             .filter(cell -> !shown.contains(cell))
             .forEach(shown::add);
       }
-      if (growsFully(busyIndex)) {
+      if (growsFully(busyIndex, ruling)) {
         nearestInIndex(busyIndex, trial, ruling, true)
             .intStream()
             .filter(cell -> !shown.contains(cell))
@@ -197,11 +197,11 @@ final class Evidence {
 
   /**
    * A very busy key has mostly other requests' events, so only the very nearest are shown. But a
-   * first pass may have lacked those from before the verdict, and its stored report cannot gain
-   * them.
+   * first pass, or an earlier owner, may have lacked those from before the verdict, and its stored
+   * report cannot gain them.
    */
-  private boolean growsFully(BusyKeyIndex busyIndex) {
-    return key.scope.isLate || busyIndex.isSmall();
+  private boolean growsFully(BusyKeyIndex busyIndex, Ruling ruling) {
+    return key.scope.isLate || ruling.settledAt <= key.scope.takenOverAt || busyIndex.isSmall();
   }
 
   /** For a missing later event, those are the first that came too late. */
@@ -511,7 +511,7 @@ final class Evidence {
     IntArrayList nearest =
         busyIndex == null
             ? IntArrayList.of()
-            : nearestInIndex(busyIndex, trial, ruling, growsFully(busyIndex));
+            : nearestInIndex(busyIndex, trial, ruling, growsFully(busyIndex, ruling));
     return nearest.size() < MATCHES_SHOWN
         ? until
         : Math.min(

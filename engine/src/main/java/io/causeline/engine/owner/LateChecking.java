@@ -447,6 +447,8 @@ final class LateChecking {
     late.scope.output.counts.takeEndedClausesFrom(partition.pass.scope.output.counts, plan);
     passes.close(partition.pass);
     late.scope.isLate = false;
+    late.scope.takenOverAt =
+        Math.max(partition.pass.scope.takenOverAt, partition.pass.moment.frontier());
     // A run of empty slices can take it past its stop.
     late.stopsAt = Long.MAX_VALUE;
     late.rows.arena().takesOnlySpareMemory = false;
