@@ -67,7 +67,9 @@ Seed 973116958 still fails: a gap comes after 12.4 s. By its gaps, a pass put ti
 That slice waited 8 s for a lost batch of a node which then fell silent. A cluster's leader flags whatever is unchecked after 8.5 s, but the test
 has a stand-in for that only on a slow or lossy network. A sweep at the skip itself would mend it, and has not been tried.
 
-## A slow search that reads as a miss (archive-rounds, open)
+## A slow search that reads as a miss (archive-rounds)
+
+It [has since been fixed](../bugs/gaps/archive-rounds.md).
 
 Seed 130030039670 fails with "missed" and "checkedThrough stalled". It has a hot key, a slow network and slices that expire at once.
 The first guesses were the quick visit, the new witnesses and `through` along threads, but abc8346f has none of them and fails at this seed too.

@@ -31,5 +31,5 @@
 | 11160800001189 | A violation beside a lost node has a gap and no suspect | [Fixed](both-passes-leave-a-suspect-out.md) |
 | 161800000772 | The same | Open. No pass meets the trigger, which is 9 ms before its node's last watermark by the true time. By the node's own clock it may lie after that, and the test would then be wrong |
 | 168800000942, 7160800001027, 161800001246, 178600000001, -081 and -265 | A true report is late beside an unrelated dead node, and a late node or a slow handler, as in 168200000757 | Open, not traced |
-| 7160200300159 | A rule with no key stops `checkedThrough`, on a slow network with short searches, so later violations have no answer when the case ends. 0.8.0 does the same. It looks like archive-rounds | Open, not traced |
+| 7160200300159 | A rule with no key stops `checkedThrough`, on a slow network with short searches, so later violations have no answer when the case ends. 0.8.0 does the same. It looked like archive-rounds | [Fixed](archive-rounds.md) |
 | 168200300114, 168200300138 | A true report is late beside an unrelated dead node and a late one, as in 168200000757. 0.8.0 does the same | Open, not traced |

@@ -228,6 +228,11 @@ final class Key {
     return graph == null ? 0 : graph.expectedBytes();
   }
 
+  /** How often it has waited for answers in this visit. */
+  int rounds() {
+    return graph == null ? 0 : graph.rounds();
+  }
+
   /** How many questions the key waits for. */
   int questions() {
     return graph == null ? 0 : graph.open().size();

@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.partition.TriggerState;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutcomeWait {
   private static final int ID_DIGITS_IN_A_NOTE = 16;
+  private static final int ROUNDS_OF_A_COSTLY_LOOK = 16;
+
+  /** The number of a note. */
+  private static final int RESTS_UNTIL = -1;
 
   private final Key key;
   private final Row row;
@@ -42,6 +47,7 @@ final class OutcomeWait {
   private boolean looksAgain;
   private boolean restsOnOutcome;
   private boolean holdsBack;
+  private long holdsBackUntil;
   private boolean isInDoubt;
   private boolean hadSuspects;
   private boolean mayBeBroken;
@@ -86,6 +92,7 @@ final class OutcomeWait {
     looksAgain = ofTrigger == Doubt.UNDECIDED || ofHistory == Doubt.UNDECIDED;
     restsOnOutcome = false;
     holdsBack = false;
+    holdsBackUntil = Rows.NEVER;
     isInDoubt = false;
     hadSuspects = !row.notes.isEmpty() && get(check, use, 1) != Notes.ABSENT;
     mayBeBroken = false;
@@ -156,8 +163,10 @@ final class OutcomeWait {
   private boolean waitsUntil(long until) {
     looksAgain = true;
     restsOnOutcome = true;
-    boolean waits = key.moment.frontier() < Math.min(until, since + Timing.OUTCOME_AWAITED);
+    long end = Math.min(until, since + Timing.OUTCOME_AWAITED);
+    boolean waits = key.moment.frontier() < end;
     holdsBack |= waits;
+    holdsBackUntil = waits ? Math.min(holdsBackUntil, end) : holdsBackUntil;
     return waits;
   }
 
@@ -176,7 +185,33 @@ final class OutcomeWait {
     }
     put(check, use, 0, holdsBack ? since : restsOnOutcome ? -since : 0);
     long next = nextLook(restsOnOutcome ? since : key.undecidedSince, key.moment.frontier());
-    return due == TriggerLifecycle.DONE ? next : Math.min(due, next);
+    // What it finds after a rest must not lie in time that has read as healthy.
+    boolean rests =
+        key.rounds() >= ROUNDS_OF_A_COSTLY_LOOK
+            && mayRest(check)
+            && (holdsBack || TriggerState.of(row.use(use)).isUnderGap());
+    if (rests) {
+      next = key.moment.frontier() + Timing.RETRY;
+      next = holdsBack ? Math.min(next, holdsBackUntil) : next;
+    }
+    next = due == TriggerLifecycle.DONE ? next : Math.min(due, next);
+    if (rests || get(check, use, RESTS_UNTIL) != Notes.ABSENT) {
+      put(check, use, RESTS_UNTIL, rests ? next : Notes.ABSENT);
+    }
+    return next;
+  }
+
+  /**
+   * Until when a trigger is passed over after a costly look, or 0. Each look begins its searches
+   * anew, so one in every slice could keep its key from catching up.
+   */
+  long restsUntil(Check check, int use) {
+    return waits(check, use) && mayRest(check) ? Math.max(0, get(check, use, RESTS_UNTIL)) : 0;
+  }
+
+  /** The others must see each step, or each event while it is new. */
+  private boolean mayRest(Check check) {
+    return !check.hasSteps && key.busyIndex(check) == null;
   }
 
   /** A trigger that is given up under a gap holds nothing back any more. */

@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.NotYet;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
@@ -19,11 +20,15 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the events of a key that surely, and that possibly, make a clause's relation true. */
 final class RelationCounter {
   private static final int WITNESSES_TRIED = 64;
+
+  /** For so many rounds of its key, a trigger searches for one event at a time. */
+  private static final int ROUNDS_ALONE = 8;
 
   private final Key key;
   private final Row row;
@@ -165,7 +170,13 @@ final class RelationCounter {
       related = Answer.NO;
       surelyMatches = false;
       mayCountWith = null;
-      Answer answer = counts(trial, use, ruling);
+      Answer answer;
+      try {
+        answer = counts(trial, use, ruling);
+      } catch (NotYet question) {
+        askAhead(trial, at, ruling);
+        throw question;
+      }
       if (related == Answer.UNKNOWN && answer == Answer.NO) {
         ruling.mayBeRelated.add(row.cellOf(use));
       } else if (related == Answer.YES
@@ -206,6 +217,19 @@ final class RelationCounter {
       ruling.looksMatched = doubtsOnlyUnseen;
     }
     return false;
+  }
+
+  /**
+   * Lets the searches of the next candidates share the rounds of one that waits. As many begin as
+   * have settled nothing so far, so at most half of the work is in vain.
+   */
+  private void askAhead(Trial trial, int waiting, Ruling ruling) {
+    if (key.graph().rounds() >= ROUNDS_ALONE) {
+      int end = Math.min(candidates.size(), 2 * waiting + 1);
+      NotYet.afterAll(
+          IntStream.range(waiting + 1, Math.max(waiting + 1, end)).boxed().toList(),
+          at -> counts(trial, candidates.getInt(at), ruling));
+    }
   }
 
   /** Lists the events in the window that the trigger has yet to be held against. */

@@ -26,7 +26,9 @@ class RareCasesTest {
     "102400003235, so does the only one",
     "167400004629, a hot key's late match is ordered after its trigger",
     "27000000221, a namesake leaves the order of a near match unknown",
-    "167015002547, an early read has a lower clock than its write"
+    "167015002547, an early read has a lower clock than its write",
+    "130030039670, a trigger is held against many old events on a slow network",
+    "7160200300159, a trigger that awaits a handler is costly to look at"
   })
   void passes(long seed, String what) {
     assertThat(Case.of(seed).run().faults()).as(what).isEmpty();
