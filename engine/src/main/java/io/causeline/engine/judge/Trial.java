@@ -128,6 +128,8 @@ final class Trial {
     ONLY_RELATED,
     NO_WRITE_THROUGH,
     NO_UNMONITORED_END,
-    NEEDED_BY_CHAIN
+    NEEDED_BY_CHAIN,
+    /** A violation that is proved, and whose report waits only for its chain. */
+    AWAITS_CHAIN
   }
 }

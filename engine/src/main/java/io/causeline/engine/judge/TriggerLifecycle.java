@@ -352,14 +352,18 @@ final class TriggerLifecycle {
 
   /**
    * A later look may prove less, by another way or after an entity has moved, and the report must
-   * go on growing.
+   * still come, or go on growing.
    */
   private boolean wasProvedToLackEvent(Trial trial) {
-    return ruling.closed
-        && trial.check.clause.needsMatch()
-        && TriggerState.of(row.use(trial.use)).isReported()
-        && row.notes.get(Keys.code(evidence.reportId(key.withValues(trial), Row.NO_CELL)))
-            != Notes.ABSENT;
+    boolean isReported = TriggerState.of(row.use(trial.use)).isReported();
+    if (!ruling.closed
+        || !trial.check.clause.needsMatch()
+        || !(isReported || outcomes.waits(trial.check, trial.use))) {
+      return false;
+    }
+    long code = Keys.code(evidence.reportId(key.withValues(trial), Row.NO_CELL));
+    return row.notes.get(code) != Notes.ABSENT
+        || row.notes.get(trial.code(Trial.NoteKind.AWAITS_CHAIN, code)) != Notes.ABSENT;
   }
 
   /** The records that proved it may expire while the trigger's own handler hangs. */
@@ -547,6 +551,7 @@ final class TriggerLifecycle {
       } else if (report != null && said != Notes.ABSENT && mayYetGrowWhole(report)) {
         return true;
       } else if (report != null && outcomes.putsOffChain(evidence.undecidedAt)) {
+        row.notes.put(trial.record, trial.code(Trial.NoteKind.AWAITS_CHAIN, code), 0);
         return false;
       } else if (report == null && said == Notes.ABSENT) {
         refused |= flood;

@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
 
 /**
  * Runs many cases. Arguments: {@code COUNT [FIRST_SEED,... [TWIST]]}, or {@code seed SEED...} to
- * explain some. After {@code compare}, the cases go to {@link BothPaths}, and after {@code stories}
+ * explain some. After {@code compare}, the cases go to {@link BothPaths}, after {@code same} to {@link SameVerdicts}, and after {@code stories}
  * to {@link Stories}.
  */
 public final class Campaign {
@@ -53,6 +53,7 @@ public final class Campaign {
     Function<Case, Case.Result> other =
         switch (all.length == 0 ? "" : all[0]) {
           case "compare" -> new BothPaths()::run;
+          case "same" -> new SameVerdicts()::run;
           case "stories" -> new Stories()::run;
           default -> null;
         };

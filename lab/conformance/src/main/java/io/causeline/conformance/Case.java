@@ -128,6 +128,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
             edits == null ? ruleSet.capturePlan(Agents.PLAN_VERSION) : edits.planOfAll,
             twists.contains(Twist.FORGOTTEN_ENDS));
     Crossings.addTo(recording, twists, seed, tickMicros);
+    Recoveries.addTo(recording, twists, seed);
     SlowSteps.addTo(recording, twists, seed);
     var agents = new Agents(recording, twists, dice, tickMicros, seed, edits);
     var monitors =

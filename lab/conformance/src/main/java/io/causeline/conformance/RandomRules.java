@@ -24,7 +24,7 @@ final class RandomRules {
   /** The variables that a pattern binds, or repeats, for its key, its value and its actor's id. */
   private record Variables(String key, String value, String id) {}
 
-  private RandomRules(Dice dice, Set<Twist> twists, long tickMicros) {
+  RandomRules(Dice dice, Set<Twist> twists, long tickMicros) {
     this.dice = dice;
     this.twists = twists;
     tickMillis = tickMicros / 1_000;
@@ -200,11 +200,16 @@ final class RandomRules {
         dice.percent(15) ? dice.pick("a", "b", "x") : "");
   }
 
-  private String time() {
+  String time() {
     if (twists.contains(Twist.OLD_EVENTS) && dice.percent(70)) {
       return dice.pick("5m", "1h", "24h", "24h");
     }
     return tickMillis * dice.pick(1, 2, 5, 10, 20, 50, 100, WINDOW_TICKS_MAX) + "ms";
+  }
+
+  /** One that binds only the key. */
+  String keyedPattern() {
+    return pattern(new Variables("x", "", ""), "", List.of("x"));
   }
 
   /** Adds the variables that it binds to {@code known}. */

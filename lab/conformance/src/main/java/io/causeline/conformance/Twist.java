@@ -143,6 +143,10 @@ enum Twist {
    * says that it hosts entities.
    */
   SCOPES(false),
+  /** Entities recover what they, or a JVM with no agent, wrote to a journal. */
+  RECOVERIES(true),
+  /** The rules declare some crossings unmonitored. */
+  UNMONITORED(true),
   /** Every trigger is a sequence, and most of its events have a window. */
   TIMED_SEQUENCES(false),
   /** One node fills each long mailbox, and most steps only send. */
