@@ -489,7 +489,7 @@ final class Scene {
     }
 
     void owesSteps() {
-      agent.recorder().noteOwedStep();
+      agent.recorder().countOwedSteps(1);
     }
 
     void hasReplyInHand(EventKind earliestOwed) {

@@ -180,9 +180,9 @@ public final class Recorder implements AutoCloseable {
     recordWriter.losses.countOwedReplies(earliest, change);
   }
 
-  /** Call it before a handler runs whose step is not written yet. A kill may then hide an order. */
-  public void noteOwedStep() {
-    recordWriter.losses.noteOwedStep();
+  /** Counts the running handlers whose step is not written yet. A kill may then hide an order. */
+  public void countOwedSteps(int change) {
+    recordWriter.losses.countOwedSteps(change);
   }
 
   public boolean owesReplies() {

@@ -50,7 +50,7 @@ public final class Losses {
   /** What one of them counts for, if it owes the reply's send too. */
   private static final long WITH_ITS_SEND = 1L << Integer.SIZE;
 
-  /** Some handler has run before its step was written. It is never lowered. */
+  /** A count of the running handlers whose step is not written yet. */
   private static final int STEPS_OWED = Segment.LOSSES + 13;
 
   /** The ordinal of the {@link LossCause.Kind} of {@link #OTHER}. */
@@ -158,8 +158,8 @@ public final class Losses {
     add(REPLIES_OWED, earliest == EventKind.SEND ? change * WITH_ITS_SEND : change);
   }
 
-  public void noteOwedStep() {
-    raise(STEPS_OWED);
+  public void countOwedSteps(int change) {
+    add(STEPS_OWED, change);
   }
 
   public boolean owesReplies() {

@@ -22,6 +22,7 @@ final class Opening {
   private final DeferredRecord deferred = new DeferredRecord(this);
   private final HeldRecord hold = new HeldRecord();
   private boolean held;
+  private boolean isStepOwed;
 
   /** The message of a step that is a deferred, with its fields as they were when it began. */
   private @Nullable Object asReceived;
@@ -111,7 +112,7 @@ final class Opening {
         writeFrameworksSend(frame.context);
       }
       asReceived = Node.recorder().snapshot(frame.context, traced, payload());
-      Node.recorder().noteOwedStep();
+      owesStep(true);
       deferred.incur();
     }
   }
@@ -130,6 +131,14 @@ final class Opening {
       deferred.beginPaying();
       writeStep(frame.context);
       deferred.cancel();
+      owesStep(false);
+    }
+  }
+
+  private void owesStep(boolean owes) {
+    if (isStepOwed != owes) {
+      Node.recorder().countOwedSteps(owes ? 1 : -1);
+      isStepOwed = owes;
     }
   }
 
@@ -154,6 +163,7 @@ final class Opening {
     }
     asReceived = null;
     deferred.cancel();
+    owesStep(false);
   }
 
   /** Records what is owed, for a thread that is still in the application's code as the JVM ends. */

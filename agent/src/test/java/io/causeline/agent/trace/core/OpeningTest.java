@@ -42,6 +42,13 @@ class OpeningTest {
         .anyMatch(it -> it instanceof Notice.Loss loss && loss.scope() == Notice.Scope.OWED);
   }
 
+  @Test
+  void aLaterKillDoesNot() {
+    assertThat(killed(List.of(), true, /* whileItHandles= */ false).notices())
+        .anyMatch(it -> it instanceof Notice.Loss loss && loss.scope() == Notice.Scope.OWED_EVENTS)
+        .noneMatch(it -> it instanceof Notice.Loss loss && loss.scope() == Notice.Scope.OWED);
+  }
+
   private static List<RecordKind> recordsWhileItHandles(List<String> shown, boolean awaitsJournal) {
     return killedWhileItHandles(shown, awaitsJournal).entries().stream()
         .filter(entry -> entry.message().equals("Load"))
@@ -50,6 +57,10 @@ class OpeningTest {
   }
 
   private static Transcript killedWhileItHandles(List<String> shown, boolean awaitsJournal) {
+    return killed(shown, awaitsJournal, /* whileItHandles= */ true);
+  }
+
+  private static Transcript killed(List<String> shown, boolean awaitsJournal, boolean whileItHandles) {
     var named = List.of(new Capture(EventKind.SEND, null, "Load", List.of()));
     var plan = new CapturePlan(1, shown, List.of(), List.of(), List.of(), named);
     Transcript shipped = new Transcript();
@@ -67,12 +78,17 @@ class OpeningTest {
     letter.causelineCarry(Stamp.NONE, Stamps.NO_PAST, letter.causelineMessage());
 
     Object handling = Arrivals.receive(stasher, letter);
+    if (!whileItHandles) {
+      Lane.leaveActor(handling);
+    }
     try {
       node.kill();
       node.finishKilled();
       return shipped;
     } finally {
-      Lane.leaveActor(handling);
+      if (whileItHandles) {
+        Lane.leaveActor(handling);
+      }
     }
   }
 }
