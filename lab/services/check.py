@@ -2,6 +2,7 @@
 """Checks the findings of a run of `awkward` against the services' own logs.
 
     check.py FOLDER decided    every violation must have its report, and there must be no gap
+    check.py FOLDER late       the same, but for gaps from before any JVM had a rule's names
     check.py FOLDER flagged    a gap may cover a violation in place of its report
 """
 
@@ -130,8 +131,11 @@ def main(folder: Path, demand: str) -> int:
     for report in reports:
         results.update(check_links(truth, report))
     wrong = [result for result in results if result[0].isupper()]
-    if demand == "decided" and (gaps or not results["true links"]):
-        wrong.append("A GAP in a healthy run" if gaps else "NO LINK was checked")
+    needless = [gap for gap in gaps if demand != "late" or gap["cause"] != "unknown-class"]
+    if demand != "flagged" and (needless or not results["true links"]):
+        wrong.append("A GAP in a healthy run" if needless else "NO LINK was checked")
+    if demand == "late" and results["violations under a gap"]:
+        wrong.append("A VIOLATION has no report, though its name has come")
     figures = [f"{count} {result}" for result, count in results.items() if result not in wrong]
     figures += [f"{len(gaps)} gaps", f"{len(wrong)} wrong", *wrong[:5]]
     print("FAILED" if wrong else "PASSED", ", ".join(figures))

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Cause;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import io.causeline.wire.KindNames;
 import io.causeline.wire.Notice;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,8 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnknownNamesTest {
   /** A scene's nodes claim every name that the rules write, so Typo stands for one they do not. */
   private static Scene scene(String clause) throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.archiving = EngineConfig.Archiving.ALL;
     var scene =
-        new Scene("rule r { when any sends Release(shipment: s) " + clause + " within 2s }");
+        new Scene(config, "rule r { when any sends Release(shipment: s) " + clause + " within 2s }");
     scene.engine.unknownNames(Map.of("Typo", Set.of("Misspelt")));
     return scene;
   }
@@ -65,6 +69,30 @@ class UnknownNamesTest {
     assertThat(scene.gaps())
         .isNotEmpty()
         .allMatch(gap -> gap.cause() == Cause.UNKNOWN_CLASS && gap.reason().endsWith("Misspelt"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "be preceded by, 3, 1",
+    "be caused by, 3, 1",
+    "be followed by, 3, 1",
+    "cause, 3, 1",
+    "be followed by, 61, 0"
+  })
+  void aSuspectBecomesAReportIfTheNameComesWithinAnHour(String relation, int minutes, int reports)
+      throws RuleException {
+    Scene scene = scene("must " + relation + " any sends Typo(shipment: s)");
+    releaseAfterAck(scene, 7);
+    scene.pass(Duration.ofMinutes(minutes));
+    List<String> chain = Freight.chain(scene.suspects().get(0));
+
+    scene.engine.unknownNames(Map.of());
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.reports()).hasSize(reports).allMatch(it -> Freight.chain(it).equals(chain));
+    assertThat(scene.suspects()).hasSize(1 - reports);
+    assertThat(scene.counts("r").violated()).isEqualTo(reports);
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1 - reports);
   }
 
   @Test

@@ -103,12 +103,14 @@ public final class ClauseAllowances {
    * @param suspects these get less, since a loss makes suspects of many correct flows
    * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
    * @param absences proofs that a loss cannot have held an event
+   * @param awaitedNames triggers that a {@link NameWait} begins to keep
    */
   record OfClause(
       Reports reports,
       Suspects suspects,
       Budget alikeKeys,
       Budget absences,
+      Budget awaitedNames,
       Effort effort,
       Effort lateEffort,
       SearchCosts costs) {
@@ -361,6 +363,7 @@ public final class ClauseAllowances {
         new Suspects(),
         new Budget(25, 4),
         new Budget(500, 10),
+        new Budget(5, 400),
         new Effort(stopwatch, costs),
         new Effort(() -> 0, costs),
         costs);

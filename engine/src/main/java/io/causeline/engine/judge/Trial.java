@@ -130,6 +130,7 @@ final class Trial {
     NO_UNMONITORED_END,
     NEEDED_BY_CHAIN,
     /** A violation that is proved, and whose report waits only for its chain. */
-    AWAITS_CHAIN
+    AWAITS_CHAIN,
+    AWAITS_NAME
   }
 }

@@ -56,6 +56,7 @@ final class TriggerLifecycle {
   private final RelationCounter counter;
   private final Evidence evidence;
   private final Postponements postponements;
+  private final NameWait names;
   private final Suspicion suspicion;
 
   /**
@@ -77,6 +78,7 @@ final class TriggerLifecycle {
     this.limits = limits;
     row = key.row;
     postponements = new Postponements(key, limits);
+    names = new NameWait(key, limits);
     outcomes = new OutcomeWait(key);
     Orders orders = new Orders(key, true);
     StepWindow stepWindow = new StepWindow(key, orders);
@@ -97,6 +99,8 @@ final class TriggerLifecycle {
   long advance(Check check, int use, boolean woken) {
     if (postponements.holds(check, use)) {
       return postponements.postpone(check, use);
+    } else if (names.holds(check, use)) {
+      return names.keep(check, use);
     }
     long frontier = key.moment.frontier();
     Effort effort = limits.of(check).effortIn(key.scope);
@@ -181,6 +185,7 @@ final class TriggerLifecycle {
     boolean unmatched = true;
     boolean watches = false;
     boolean owesCount = false;
+    boolean lacksName = false;
     long lastSettledAt = clock;
     NotYet asked = null;
     for (int at = 0; at < all.size(); at++) {
@@ -200,6 +205,7 @@ final class TriggerLifecycle {
         asked = question;
         continue;
       }
+      lacksName |= ruling.verdict == Ruling.Verdict.IN_DOUBT && ruling.doubt == Doubt.UNKNOWN_CLASS;
       due = next == DONE ? due : due == DONE ? next : Math.min(due, next);
       // A pair that has been reported, or left in doubt, need not be looked at again.
       unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
@@ -240,6 +246,9 @@ final class TriggerLifecycle {
       key.scope.spendWork(check, trials.work + counter.work - workBefore, frontier);
     }
     due = refused && due == DONE ? postponements.postpone(check, use) : due;
+    if (due == DONE && lacksName && check.needsMatch && !check.target.unknownNames.isEmpty()) {
+      due = names.keep(check, use);
+    }
     if (due == DONE) {
       conclude(check, use);
     }
