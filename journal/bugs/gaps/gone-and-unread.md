@@ -8,7 +8,10 @@
 
 **Test.** `LossTest.whatLateCheckingCannotReadAgainStaysCheckedForRulesWithShorterWindows`.
 
-## What is left (gone-and-unread)
+## A node that has gone since (gone-and-unread)
 
-No gap of a node that has gone is cut. A loss that lasts until its end must have a whole gap of its own, since other gaps are called checked on the strength of that. One slice's hole does not show whether it will last so long.
-That seed fails on this next, so `Churn` does not demand that healthy time is spared. The gap errs wide.
+**Cause.** No gap of such a node was cut. A loss that lasts until its end must have a whole gap of its own, since other gaps are called checked on the strength of that. One slice's hole does not show whether it will last so long.
+
+**Fix.** Both sides now use one boundary, `LastMoment`: 10 s before the node was last heard. An earlier hole is cut as a live node's is, and nothing is called checked on the strength of the part of a loss that lies before it.
+
+**Test.** `LossTest.soItDoesIfItsNodeHasGoneSince`, which was expected to fail. `Churn` still does not demand that healthy time is spared.

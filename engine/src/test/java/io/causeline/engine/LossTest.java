@@ -16,7 +16,6 @@ import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossTest {
   private final Scene scene = new Scene(PAID);
@@ -182,9 +181,7 @@ class LossTest {
     loseOldRecordsOfNodeThatIs(Status.LIVE);
   }
 
-  /** The open find gone-and-unread. */
   @Test
-  @ExpectedToFail(value = "gone-and-unread", withExceptions = AssertionError.class)
   void soItDoesIfItsNodeHasGoneSince() throws RuleException {
     loseOldRecordsOfNodeThatIs(Status.GONE);
   }

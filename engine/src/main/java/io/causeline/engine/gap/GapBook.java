@@ -145,7 +145,7 @@ public final class GapBook {
   private boolean isOfKilledNode(Announcement loss) {
     NodeState node = roster.get(loss.node());
     return loss.lossCause().equals(LossCause.KILLED)
-        || (node != null && node.status() == NodeState.Status.GONE);
+        || (node != null && loss.to() >= LastMoment.from(node));
   }
 
   private static boolean reachesBack(Announcement announcement, Outline outline) {

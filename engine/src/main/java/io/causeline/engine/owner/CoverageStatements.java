@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.gap.LastMoment;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -141,9 +142,14 @@ final class CoverageStatements {
     boolean isSilence = isLast && node.status() == NodeState.Status.SILENT;
     boolean isEnd = isLast && node.status() == NodeState.Status.GONE;
     Lack whole = Lack.ofNode(node.id(), loss.from(), loss.to(), isSilence || isEnd);
-    // An earlier loss may have run together with the silence.
-    long start = node.since() + 1 - pass.scope.coverage.clocks.skewSince(node.since());
-    return isSilence && loss.from() < start
+    // An earlier loss may have run together with it.
+    long start =
+        isEnd
+            ? LastMoment.from(node)
+            : node.since() + 1 - pass.scope.coverage.clocks.skewSince(node.since());
+    // A kill's own notice is never cut, however far it reaches back.
+    boolean mayBeCut = isSilence || (isEnd && !LossCause.KILLED.equals(loss.cause()));
+    return mayBeCut && loss.from() < start
         ? Stream.of(whole, Lack.ofNode(node.id(), loss.from(), start - 1, false))
         : Stream.of(whole);
   }
