@@ -1,4 +1,4 @@
-# A trigger that follows an early read lay outside its history (open in part)
+# A trigger that follows an early read lay outside its history
 
 **Found by** trying more forms of rule on [a late confirmation](../rules/late-confirmation-leaves-the-window.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The history had not begun yet, and a trigger with that doubt did not wait for the write.
 
-**Fix.** It now waits, if its clause names a `persists` too. Then that event decides it.
+**Fix.** It now waits. Once the write is confirmed, a search shows whether the trigger follows it, and so lies within its history. At first only a clause that names a `persists` waited, and a missing event proved nothing.
 
-**What is left.** A missing event still proves nothing there, and a clause that names no `persists` does not wait. The history's start would need the time of its write, which only a search from the trigger can tie to it.
+**Cost.** One search for a trigger whose history's start has a later clock.
 
-**Tests.** `EarlyReadTest.aLateConfirmationPutsNoReadOutsideTheWindow`. `aTriggerAwaitsTheWriteThatOnlyBeginsItsHistory` is expected to fail.
+**Tests.** `EarlyReadTest.aLateConfirmationPutsNoReadOutsideTheWindow`, and `aTriggerAwaitsTheWriteThatOnlyBeginsItsHistory`, which was expected to fail.

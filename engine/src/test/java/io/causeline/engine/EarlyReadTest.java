@@ -27,7 +27,6 @@ import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A query reads an event before the journal confirms it. All that follows the read is then after
@@ -193,7 +192,6 @@ class EarlyReadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "history-begins-after-its-read", withExceptions = AssertionError.class)
   void aTriggerAwaitsTheWriteThatOnlyBeginsItsHistory() throws RuleException {
     aLateConfirmationPutsNoReadOutsideTheWindow(
         "history from ACK when RELEASE must be preceded by Dock sends Confirm(shipment: s)", 1);

@@ -173,15 +173,36 @@ class HistoryEndTest {
     assertThat(scene.counts("r").unchecked()).isEqualTo(1);
   }
 
-  /** The open find rules-11b-wait. */
+  /** The open find end-before-the-rule. */
   @Test
-  @ExpectedToFail(value = "rules-11b-wait", withExceptions = AssertionError.class)
-  void aTriggerAfterAForgottenEndHasItsGapAtOnce() throws RuleException {
+  @ExpectedToFail(value = "end-before-the-rule", withExceptions = AssertionError.class)
+  void aTriggerAfterAnEndFromBeforeItsRuleHasItsGapAtOnce() throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1), new Delivered(1));
+    addRule(scene);
+    send(yard, new Release(1));
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.counts("r").unchecked()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTriggerAfterAForgottenEndHasItsGapAtOnce(boolean afterTakeover) throws RuleException {
     Scene scene = new Scene(Freight.PAID);
     Scene.Entity yard = scene.east.start("Yard", 1);
     addRule(scene);
     send(yard, new Book(1), new Delivered(1));
+    scene.pass(ofSeconds(5));
+    scene.checkpoint(true);
     forgetEnds(scene, yard);
+    if (afterTakeover) {
+      scene.checkpoint(false);
+      scene.restartMonitors();
+      scene.checkpoint(true);
+      scene.restartMonitors();
+    }
     send(yard, new Release(1));
     scene.pass(ofSeconds(10));
 

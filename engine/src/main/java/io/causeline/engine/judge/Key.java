@@ -12,6 +12,7 @@ import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Persisted;
 import io.causeline.engine.order.RecentWrites;
 import io.causeline.engine.order.Recoveries;
+import io.causeline.engine.order.Search;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -296,7 +297,7 @@ final class Key {
   /** The lowest clock, but for its error, of anything that can follow an event. */
   long futureBegins(Check check, int cell) {
     long clock = row.clock(cell);
-    if (!check.namesPersists || !isPersists(cell)) {
+    if (!(check.namesPersists || check.historyBeginsWithPersists) || !isPersists(cell)) {
       return clock;
     }
     // Until its time is up, a window can only be flagged.
@@ -310,7 +311,7 @@ final class Key {
    * Why a slot's {@code persists}, though it has yet to be judged, may precede an event; or null.
    */
   @Nullable Doubt unconfirmed(Check check, Slot slot, long from, int cell) {
-    if (!check.namesPersists) {
+    if (!(check.namesPersists || check.historyBeginsWithPersists)) {
       return null;
     }
     CrossingUse use = coverage.crossings();
@@ -423,7 +424,7 @@ final class Key {
     Lifetime history = lifetime(from);
     boolean hasEnded =
         (history.lastEndedAt > history.lastStartedAt && history.lastEndedAt < clock)
-            || (history.starts == 0 && scope.ended.has(historyCode(from)));
+            || (history.starts == 0 && scope.ended.hasHad(historyCode(from)));
     return hasEnded ? clock + EVENT_AWAITED_AFTER_END : Rows.NEVER;
   }
 
@@ -609,18 +610,37 @@ final class Key {
   }
 
   /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */
-  @Nullable Doubt pastInDoubt(Check check, long clock) {
+  @Nullable Doubt pastInDoubt(Check check, int trigger) {
+    long clock = row.clock(trigger);
     Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
     if (history == null) {
       return null;
     }
-    boolean within = history.startedAt <= clock && (history.starts > 1 || history.endedAt >= clock);
+    boolean hasBegun = history.startedAt <= clock || followsEarlyRead(check, trigger);
+    boolean within = hasBegun && (history.starts > 1 || history.endedAt >= clock);
     boolean reachesFreedEvents =
         history.followsEnd
             && (!check.hasTime
                 || !check.earlier.isEmpty()
                 || clock - check.clause.withinMicros() - 2 * skewSince(0) <= history.startedAt);
     return within && !reachesFreedEvents ? null : Doubt.HISTORY;
+  }
+
+  /**
+   * Whether a trigger follows the {@code persists} that begins its history, though that was
+   * confirmed later. It throws while it waits.
+   */
+  private boolean followsEarlyRead(Check check, int trigger) {
+    Slot from = check.historyFrom;
+    for (int use = 0; from != null && check.historyBeginsWithPersists && use < row.useCount; use++) {
+      int start = row.cellOf(use);
+      if (isOf(use, from)
+          && isPersists(start)
+          && Search.before(graph(), vertex(start), row.id(trigger), null).answer() == Answer.YES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** No event of the key in this slot is earlier than this, by the author's word. */

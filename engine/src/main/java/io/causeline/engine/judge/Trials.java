@@ -191,6 +191,6 @@ final class Trials {
       bare.skew = key.skewSince(from);
       doubt = Doubt.first(doubt, absence.ofBeginning(bare, slot, from));
     }
-    doubt = doubt != null ? doubt : key.pastInDoubt(check, bare.clock);
+    doubt = doubt != null ? doubt : key.pastInDoubt(check, bare.cell);
   }
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The histories of a partition whose end has freed their events, so that a second start is not
@@ -18,8 +19,13 @@ public final class EndedHistories {
   /** Those that expire within this part of their time go together. */
   private static final int PARTS = 3;
 
+  private static final int FADED_MAX = 8_192;
+
   /** There are few. The one that expires first comes first. */
   private final List<Group> groups = new ArrayList<>(0);
+
+  /** Those that have expired, and are kept while they are few. The oldest comes first. */
+  private final List<Group> faded = new ArrayList<>(0);
 
   private int size;
   private boolean tracksChanges;
@@ -115,6 +121,11 @@ public final class EndedHistories {
     return false;
   }
 
+  /** As {@link #has}, or it has expired and is still known. */
+  public boolean hasHad(long history) {
+    return has(history) || faded.stream().anyMatch(group -> group.codes.contains(history));
+  }
+
   /** Whether a history that starts at this time may have ended before. */
   public boolean mayHave(long history, long clock) {
     return clock <= droppedUntil || has(history);
@@ -127,7 +138,17 @@ public final class EndedHistories {
 
   private void expire(long now) {
     while (!groups.isEmpty() && groups.get(0).expiry < now) {
+      fade(groups.get(0));
       dropFirst();
+    }
+  }
+
+  private void fade(Group expired) {
+    if (!expired.codes.isEmpty()) {
+      faded.add(expired);
+    }
+    for (int kept = faded.stream().mapToInt(it -> it.codes.size()).sum(); kept > FADED_MAX; ) {
+      kept -= faded.remove(0).codes.size();
     }
   }
 
@@ -139,9 +160,11 @@ public final class EndedHistories {
   /** As {@link Rows#write}. */
   public void write(ByteWriter out, boolean whole, boolean saves) {
     out.int8(hasForgotten ? 1 : 0);
-    out.varint(droppedUntil).varint(groups.isEmpty() ? 0 : groups.get(0).expiry);
-    out.varint(groups.size());
-    for (Group group : groups) {
+    long fadedThrough = faded.isEmpty() ? -1 : faded.get(faded.size() - 1).expiry;
+    out.varint(droppedUntil).varint(groups.isEmpty() ? fadedThrough + 1 : groups.get(0).expiry);
+    List<Group> all = Stream.concat(faded.stream(), groups.stream()).toList();
+    out.varint(all.size());
+    for (Group group : all) {
       long[] codes = whole ? group.codes.toLongArray() : group.unsaved.toLongArray();
       out.varint(group.expiry).varint(codes.length).words(codes, 0, codes.length);
       if (saves) {
@@ -154,12 +177,13 @@ public final class EndedHistories {
   public void read(ByteReader in) {
     hasForgotten = in.int8() != 0;
     droppedUntil = in.varint();
-    expire(in.varint());
+    long firstExpiry = in.varint();
     for (int left = in.count(); left > 0; left--) {
       LongOpenHashSet codes = expiringAt(in.varint()).codes;
       size -= codes.size();
       codes.addAll(LongArrayList.wrap(Messages.words(in)));
       size += codes.size();
     }
+    expire(firstExpiry);
   }
 }
