@@ -8,9 +8,9 @@
 
 **Cause.** A trigger was held against one candidate after another, and each took two to six rounds of questions. A hot key has dozens, so one visit took 263 rounds.
 
-**Fix.** From a key's eighth round on, the next candidates' searches share the rounds of the one that waits. As many begin as have settled nothing so far. No visit of that case now takes over 60 rounds.
+**Fix.** Once a key has asked the archives eight times, the next candidates' searches share the rounds of the one that waits. As many begin as have settled nothing so far. No visit of that case now takes over 60 rounds.
 
-**What failed.** The questions of one key differed only in a slightly earlier start, so we first doubled the time of a repeated question. That changed nothing, since each search keeps its own answers. Applying the limit of 80 rounds to these questions would have given up verdicts.
+**What failed.** The questions of one key differed only in a slightly earlier start, so we first doubled the time of a repeated question. That changed nothing, since each search keeps its own answers. Searching ahead in recent slices too let a costly rule keep its monitor 7.1 s behind in `CostlyRuleTest`, which allows 6 s. Applying the limit of 80 rounds to these questions would have given up verdicts.
 
 ## A costly look in every slice (seed-7160200300159)
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class RelationCounter {
   private static final int WITNESSES_TRIED = 64;
 
-  /** For so many rounds of its key, a trigger searches for one event at a time. */
+  /** Until its key has asked the archives so often, a trigger searches for one event at a time. */
   private static final int ROUNDS_ALONE = 8;
 
   private final Key key;
@@ -224,7 +224,7 @@ final class RelationCounter {
    * have settled nothing so far, so at most half of the work is in vain.
    */
   private void askAhead(Trial trial, int waiting, Ruling ruling) {
-    if (key.graph().rounds() >= ROUNDS_ALONE) {
+    if (key.graph().archiveRounds() >= ROUNDS_ALONE) {
       int end = Math.min(candidates.size(), 2 * waiting + 1);
       NotYet.afterAll(
           IntStream.range(waiting + 1, Math.max(waiting + 1, end)).boxed().toList(),
