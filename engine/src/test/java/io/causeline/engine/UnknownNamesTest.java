@@ -27,7 +27,8 @@ class UnknownNamesTest {
     var config = new EngineConfig(256 << 20);
     config.archiving = EngineConfig.Archiving.ALL;
     var scene =
-        new Scene(config, "rule r { when any sends Release(shipment: s) " + clause + " within 2s }");
+        new Scene(
+            config, "rule r { when any sends Release(shipment: s) " + clause + " within 2s }");
     scene.engine.unknownNames(Map.of("Typo", Set.of("Misspelt")));
     return scene;
   }

@@ -44,7 +44,16 @@ public record Read(
    */
   public Read linked(long address, long stamped) {
     return new Read(
-        transport, place, position, address, partition, offset, age, requestClock, stamped, topicId);
+        transport,
+        place,
+        position,
+        address,
+        partition,
+        offset,
+        age,
+        requestClock,
+        stamped,
+        topicId);
   }
 
   public Read withAge(long millis) {

@@ -40,8 +40,8 @@ public enum Mark {
    * position and proof. A call's has no position, and has a cause only if a stamp came with it. The
    * age is in milliseconds. A response gives a clock from before its request left. A call's offset
    * is the clock that its {@link #WRITE}s give, if that is sure. A linked call's proof is as in a
-   * {@link #WRITE}, and its producer is the id in the other end's stamp. As a wait, it repeats an earlier
-   * read of its node, and is no sure cause.
+   * {@link #WRITE}, and its producer is the id in the other end's stamp. As a wait, it repeats an
+   * earlier read of its node, and is no sure cause.
    */
   READ(
       "read",

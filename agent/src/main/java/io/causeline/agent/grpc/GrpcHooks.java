@@ -366,7 +366,8 @@ public final class GrpcHooks {
 
     @OnMethodEnter
     public static @Nullable Running enter(
-        @Argument(1) Object parameters, @Argument(2) Object headers) throws ReflectiveOperationException {
+        @Argument(1) Object parameters, @Argument(2) Object headers)
+        throws ReflectiveOperationException {
       Call call = Objects.requireNonNull(Calls.heldBy(parameters));
       call.hear(StampHeaders.takeFromGrpc(headers));
       if (call.isStamped()) {

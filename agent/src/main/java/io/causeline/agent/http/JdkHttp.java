@@ -70,7 +70,9 @@ public final class JdkHttp {
   }
 
   private static int portOf(URI uri) {
-    return uri.getPort() >= 0 ? uri.getPort() : "https".equalsIgnoreCase(uri.getScheme()) ? 443 : 80;
+    return uri.getPort() >= 0
+        ? uri.getPort()
+        : "https".equalsIgnoreCase(uri.getScheme()) ? 443 : 80;
   }
 
   /** The same for a URL's connection. A response or a failure has led to any but its first. */

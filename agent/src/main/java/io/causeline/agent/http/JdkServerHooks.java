@@ -71,11 +71,16 @@ public final class JdkServerHooks {
   @Hook(in = EXCHANGE, method = Hook.CONSTRUCTOR, library = Library.JDK_HTTP)
   public static final class ReadRequest {
     @OnMethodExit
-    public static void exit(@This Holder exchange, @FieldValue("req") Holder request, @FieldValue("connection") Object connection) {
+    public static void exit(
+        @This Holder exchange,
+        @FieldValue("req") Holder request,
+        @FieldValue("connection") Object connection) {
       Call call = Call.serve(Protocol.HTTP, (String) request.causelineHeld());
       if (call.isStamped()) {
         call.takeAt(Addresses.own(Reflect.callNullable(exchange, "getLocalAddress")));
-        LINKED.update(Objects.requireNonNull(CHANNEL.get(connection.getClass()).in(connection)), earlier -> call);
+        LINKED.update(
+            Objects.requireNonNull(CHANNEL.get(connection.getClass()).in(connection)),
+            earlier -> call);
       }
       exchange.causelineHold(call);
       Calls.read(exchange);
@@ -91,7 +96,11 @@ public final class JdkServerHooks {
     }
   }
 
-  @Hook(in = SERVER + "SSLStreams$InputStream", method = "read", arity = 3, library = Library.JDK_HTTP)
+  @Hook(
+      in = SERVER + "SSLStreams$InputStream",
+      method = "read",
+      arity = 3,
+      library = Library.JDK_HTTP)
   public static final class ReadEncryptedBody {
     @OnMethodExit(onThrow = true)
     public static void exit(@FieldValue("this$0") Object streams) {

@@ -90,7 +90,8 @@ public final class RequestHandling {
     ServedConnection served =
         Interpreter.runsLastRoute(request) ? ServedConnection.calling() : null;
     RequestHandling run =
-        onConnection(connection, request, connection == null ? null : connection.takeStamp(), false);
+        onConnection(
+            connection, request, connection == null ? null : connection.takeStamp(), false);
     run.served = served;
     return run;
   }

@@ -632,7 +632,9 @@ final class Key {
    */
   private boolean followsEarlyRead(Check check, int trigger) {
     Slot from = check.historyFrom;
-    for (int use = 0; from != null && check.historyBeginsWithPersists && use < row.useCount; use++) {
+    for (int use = 0;
+        from != null && check.historyBeginsWithPersists && use < row.useCount;
+        use++) {
       int start = row.cellOf(use);
       if (isOf(use, from)
           && isPersists(start)

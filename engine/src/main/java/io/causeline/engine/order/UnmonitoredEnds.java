@@ -14,9 +14,7 @@ import io.causeline.wire.Stamp;
 public final class UnmonitoredEnds {
   private UnmonitoredEnds() {}
 
-  /**
-   * Whether an event's past, or its causes, took nothing from one in this time.
-   */
+  /** Whether an event's past, or its causes, took nothing from one in this time. */
   public static boolean noneBefore(
       Graph graph, Unmonitored declared, long event, Relation relation, long from, long to) {
     long skew = graph.skewSince(from);
@@ -57,7 +55,8 @@ public final class UnmonitoredEnds {
     return Stamp.isRecord(stamped)
         && read.proof != 0
         && graph.findAll(new long[] {stamped}, 0).stream()
-            .anyMatch(it -> it.type.mark() == Mark.WRITE && new CrossingRecord(it).proof == read.proof);
+            .anyMatch(
+                it -> it.type.mark() == Mark.WRITE && new CrossingRecord(it).proof == read.proof);
   }
 
   private static boolean isDeclared(Vertex record, Unmonitored declared) {

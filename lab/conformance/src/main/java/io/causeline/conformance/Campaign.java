@@ -26,8 +26,8 @@ import java.util.stream.LongStream;
 
 /**
  * Runs many cases. Arguments: {@code COUNT [FIRST_SEED,... [TWIST]]}, or {@code seed SEED...} to
- * explain some. After {@code compare}, the cases go to {@link BothPaths}, after {@code same} to {@link SameVerdicts}, and after {@code stories}
- * to {@link Stories}.
+ * explain some. After {@code compare}, the cases go to {@link BothPaths}, after {@code same} to
+ * {@link SameVerdicts}, and after {@code stories} to {@link Stories}.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;

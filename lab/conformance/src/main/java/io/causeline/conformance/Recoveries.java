@@ -14,8 +14,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Lets a recording's entities recover from the journal of {@link Crossings}. One recovers what a namesake
- * wrote that has stopped, or what a JVM with no agent did. So the ground truth gains no order.
+ * Lets a recording's entities recover from the journal of {@link Crossings}. One recovers what a
+ * namesake wrote that has stopped, or what a JVM with no agent did. So the ground truth gains no
+ * order.
  */
 final class Recoveries {
   /** Below the positions of {@link Crossings}. */

@@ -58,9 +58,11 @@ final class SameVerdicts {
     Form form = dice.pick(List.of(Form.values()));
     List<String> differences = new ArrayList<>();
     Case twins = twinsOf(drawn, form, dice);
-    Case.Result result = twins.run(true, monitors -> compare(form, givesUpEarly(twins), monitors, differences));
+    Case.Result result =
+        twins.run(true, monitors -> compare(form, givesUpEarly(twins), monitors, differences));
     List<String> faults = new ArrayList<>(result.faults());
-    differences.forEach(it -> faults.add("%s differs: %s%n%s".formatted(form, it, twins.summary())));
+    differences.forEach(
+        it -> faults.add("%s differs: %s%n%s".formatted(form, it, twins.summary())));
     return new Case.Result(result.outcome(), faults, result.claims());
   }
 
@@ -118,7 +120,8 @@ final class SameVerdicts {
    */
   private static boolean givesUpEarly(Case twins) {
     try {
-      Clause clause = RandomRules.compile(twins.rules(), twins.twists()).rules().get(1).clauses().get(0);
+      Clause clause =
+          RandomRules.compile(twins.rules(), twins.twists()).rules().get(1).clauses().get(0);
       return clause.relation().forward()
           && clause.reachMicros() > Timing.NODE_SILENT
           && !Twist.HARMLESS.containsAll(twins.twists());
@@ -127,7 +130,8 @@ final class SameVerdicts {
     }
   }
 
-  private void compare(Form form, boolean givesUpEarly, Monitors monitors, List<String> differences) {
+  private void compare(
+      Form form, boolean givesUpEarly, Monitors monitors, List<String> differences) {
     Ledger ledger = monitors.ledger;
     RuleCounts one = ledger.counts.of("one");
     RuleCounts other = ledger.counts.of("other");
@@ -144,13 +148,18 @@ final class SameVerdicts {
         form == Form.MIRRORED
             ? it -> new TreeSet<>(List.of(it.trigger(), it.matches().get(0))).toString()
             : it -> it.trigger() + " " + it.bindings();
-    expect("reports", reported(ledger, "one", subject), reported(ledger, "other", subject), differences);
+    expect(
+        "reports",
+        reported(ledger, "one", subject),
+        reported(ledger, "other", subject),
+        differences);
     if (form != Form.MIRRORED) {
       expect("unchecked", one.unchecked(), other.unchecked(), differences);
     }
   }
 
-  private static Set<String> reported(Ledger ledger, String rule, Function<Report, String> subject) {
+  private static Set<String> reported(
+      Ledger ledger, String rule, Function<Report, String> subject) {
     return ledger.reports.values().stream()
         .filter(report -> report.rule().equals(rule))
         .map(subject)

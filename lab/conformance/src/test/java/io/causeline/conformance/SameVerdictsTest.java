@@ -15,7 +15,9 @@ class SameVerdictsTest {
     LongStream seeds =
         LongStream.range(0, 50)
             .flatMap(
-                at -> LongStream.of(Twist.FIRST_CROSSING + at, 166_000_000_000L + at, 160_000_000_000L + at));
+                at ->
+                    LongStream.of(
+                        Twist.FIRST_CROSSING + at, 166_000_000_000L + at, 160_000_000_000L + at));
     Campaign campaign = Campaign.run(LongStream.concat(seeds, LongStream.of(RARE)), twins::run);
 
     assertThat(campaign.failures).as("see 'lab/conformance/run same 1 SEED'").isEmpty();

@@ -107,7 +107,8 @@ public final class Interpreter {
   public static @Nullable Object localAddress(Object ofFramework)
       throws ReflectiveOperationException {
     Object remote = null;
-    for (Object stage : (Object[]) Reflect.call(Objects.requireNonNull(running(ofFramework)), "logics")) {
+    for (Object stage :
+        (Object[]) Reflect.call(Objects.requireNonNull(running(ofFramework)), "logics")) {
       // A stage that has ended is null.
       if (stage != null && IS_SOCKET.get(stage.getClass())) {
         if (remote != null) {

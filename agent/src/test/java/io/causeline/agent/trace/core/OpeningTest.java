@@ -60,7 +60,8 @@ class OpeningTest {
     return killed(shown, awaitsJournal, /* whileItHandles= */ true);
   }
 
-  private static Transcript killed(List<String> shown, boolean awaitsJournal, boolean whileItHandles) {
+  private static Transcript killed(
+      List<String> shown, boolean awaitsJournal, boolean whileItHandles) {
     var named = List.of(new Capture(EventKind.SEND, null, "Load", List.of()));
     var plan = new CapturePlan(1, shown, List.of(), List.of(), List.of(), named);
     Transcript shipped = new Transcript();

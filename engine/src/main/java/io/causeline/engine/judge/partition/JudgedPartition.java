@@ -42,7 +42,10 @@ public final class JudgedPartition {
   /** Whether this is a second pass, which has yet to catch up with the first. */
   public boolean isLate;
 
-  /** An earlier pass or owner may have reported what was settled by then, with fewer records than this. */
+  /**
+   * An earlier pass or owner may have reported what was settled by then, with fewer records than
+   * this.
+   */
   public long takenOverAt;
 
   /** Whether a node is back from a silence, which a second pass will check. */

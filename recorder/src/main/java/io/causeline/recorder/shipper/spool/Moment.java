@@ -1,7 +1,8 @@
 package io.causeline.recorder.shipper.spool;
 
-import io.causeline.recorder.base.Boot;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.causeline.recorder.base.Boot;
 
 /**
  * A past moment by both of a machine's clocks, for the start of a time that no monitor has seen.
