@@ -49,7 +49,7 @@ public final class Feed {
     this.meanwhile = meanwhile;
     proven = archive.proven(meanwhile);
     View view = ledger.view();
-    lineage = lineageOf(view);
+    lineage = ClusterIds.shownLineage(view, lineageOfPosition);
     boolean foreign =
         lineageOfPosition == null
             ? mayBeSkipped(position, view.storage().skipped())
@@ -88,7 +88,7 @@ public final class Feed {
   }
 
   public static String lineageOf(View view) {
-    return ClusterIds.shownLineage(view);
+    return ClusterIds.shownLineage(view, null);
   }
 
   public long position() {
@@ -182,7 +182,7 @@ public final class Feed {
   }
 
   private void requireSameLineage() {
-    if (!lineageOf(ledger.view()).equals(lineage)) {
+    if (!ClusterIds.shownLineage(ledger.view(), lineage).equals(lineage)) {
       throw Refusal.unavailable("the cluster has just been recovered from older data");
     }
   }

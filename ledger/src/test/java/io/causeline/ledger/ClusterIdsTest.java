@@ -12,12 +12,18 @@ class ClusterIdsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "readers-see-the-secret", withExceptions = AssertionError.class)
   void oneThatAnEarlierReleaseFoundedDoesNotEither() {
     assertHidden(0x5c1e_77aa_0123_4567L);
   }
 
+  @Test
+  void aReaderWhoHasItFromThatReleaseKeepsItsLineage() {
+    assertThat(ClusterIds.shown(0x5c1e_77aaL, "5c1e77aa")).isEqualTo("5c1e77aa");
+  }
+
   private static void assertHidden(long cluster) {
-    assertThat(ClusterIds.shown(cluster, cluster)).isNotEqualTo(Long.toHexString(cluster));
+    assertThat(ClusterIds.shown(cluster, null))
+        .isNotEqualTo(Long.toHexString(cluster))
+        .isEqualTo(ClusterIds.shown(cluster, "5c1e77aa"));
   }
 }

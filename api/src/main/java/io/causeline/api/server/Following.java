@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.ledger.ClusterIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.api.Backend;
@@ -64,7 +65,7 @@ final class Following {
     this.turns = turns;
     this.http = http;
     this.after = after;
-    lineage = Feed.lineageOf(backend.ledger().view());
+    lineage = ClusterIds.shownLineage(backend.ledger().view(), Query.text(http, "lineage"));
   }
 
   /**

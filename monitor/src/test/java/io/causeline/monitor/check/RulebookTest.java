@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -118,6 +119,17 @@ class RulebookTest {
     rulebook.follow(view);
 
     assertThat(rulebook.current().rules().keySecret()).isEqualTo(view.clusterId()).isNotZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "readers-see-the-secret", withExceptions = AssertionError.class)
+  void theIdThatAnEarlierReleaseShowedToReadersIsNoLongerTheSecret() {
+    View view = view(file(1, on("old", 1)), List.of(), 0);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+
+    rulebook.follow(view);
+
+    assertThat(rulebook.current().rules().keySecret()).isNotEqualTo(view.clusterId());
   }
 
   @Test
