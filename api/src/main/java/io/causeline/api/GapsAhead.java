@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.View;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
@@ -41,22 +42,26 @@ public final class GapsAhead {
   private final Ledger ledger;
   private final Deque<Mark> marks = new ArrayDeque<>();
   private long end;
+  private boolean hasLedger;
 
   public GapsAhead(Ledger ledger) {
     this.ledger = ledger;
-    end = ledger.view().sequence();
-    var unused = ledger.onChange(view -> note(view.sequence()));
+    note(ledger.view());
+    var unused = ledger.onChange(this::note);
   }
 
-  private synchronized void note(long latest) {
+  private synchronized void note(View view) {
     long now = System.nanoTime();
-    if (latest < end) {
+    long latest = view.sequence();
+    // What a monitor finds in the ledger as it starts is not fresh.
+    if (latest < end || !hasLedger) {
       marks.clear();
     } else if (marks.isEmpty() || now - marks.getLast().nanos >= MARK_NANOS) {
       marks.removeIf(mark -> now - mark.nanos > FRESH_NANOS);
       marks.add(new Mark(now, end));
     }
     end = latest;
+    hasLedger = view.clusterId() != 0;
   }
 
   private synchronized long freshAfter() {
@@ -68,7 +73,10 @@ public final class GapsAhead {
         .orElse(end);
   }
 
-  /** Those beyond a position, the newest first. It reads no key and no suspect. */
+  /**
+   * Those beyond a position, the newest first. If they are many, the last stands for all older ones.
+   * It reads no key and no suspect.
+   */
   Deque<Change<BriefGap>> beyond(long position, StoredFindings archive) {
     Deque<Change<BriefGap>> all = new ArrayDeque<>();
     long last = ledger.view().sequence();
@@ -76,6 +84,11 @@ public final class GapsAhead {
       List<Change<BriefGap>> page = archive.briefGapsAfter(after, Requests.PAGE_MOST);
       page.forEach(all::addFirst);
       after = page.isEmpty() ? last : all.getFirst().sequence();
+      while (all.size() > NOTICES_MOST) {
+        Gap oldest = all.removeLast().value().gap();
+        Change<BriefGap> next = all.removeLast();
+        all.addLast(new Change<>(next.sequence(), new BriefGap(covering(next.value().gap(), oldest), 0)));
+      }
     }
     return all;
   }
@@ -92,13 +105,7 @@ public final class GapsAhead {
    * size does not depend on the gap's.
    */
   static List<Written> notices(List<Gap> newestFirst) {
-    int alone = Math.min(newestFirst.size(), NOTICES_MOST - 1);
-    return Stream.concat(
-            newestFirst.stream().limit(alone),
-            // It has the id of the one whose turn comes last.
-            newestFirst.stream().skip(alone).reduce(GapsAhead::covering).stream())
-        .map(gap -> new Written(Written.Kind.GAP, notice(gap)))
-        .toList();
+    return newestFirst.stream().map(gap -> new Written(Written.Kind.GAP, notice(gap))).toList();
   }
 
   /** It needs no parsing, since the mark is the last field. */
@@ -111,6 +118,7 @@ public final class GapsAhead {
     return Json.MAPPER.<ObjectNode>valueToTree(wide).put("notice", true).toString();
   }
 
+  /** It has the id of the first, whose turn comes last. */
   private static Gap covering(Gap one, Gap other) {
     Instant end = one.to();
     Instant otherEnd = other.to();
