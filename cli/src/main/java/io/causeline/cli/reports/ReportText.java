@@ -187,6 +187,13 @@ public final class ReportText {
     return heading(gap, List.of(gap), new GapSurvey()).text.toString();
   }
 
+  /** A notice has lost its gap's keys, which must not read as a gap of every key. */
+  static String ofNotice(Gap gap) {
+    ReportText page = heading(gap, List.of(gap), new GapSurvey());
+    page.fact("keys", "perhaps only some; this is a notice, and the gap follows in its turn");
+    return page.text.toString();
+  }
+
   /** It has the suspects of all these parts, which may be of other rules. */
   private static ReportText heading(Gap gap, List<Gap> parts, GapSurvey survey) {
     ReportText page = new ReportText((gap.to() == null ? "OPEN GAP " : "GAP ") + gap.reason());

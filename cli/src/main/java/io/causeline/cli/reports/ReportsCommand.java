@@ -117,7 +117,7 @@ public final class ReportsCommand implements Callable<Integer> {
     position = 0;
   }
 
-  private void printChange(Change change) {
+  void printChange(Change change) {
     Gap gap = change.gap();
     // A notice lacks the gap's keys and suspects, so the gap is printed in its turn as well.
     boolean isNotice = change.position() == position && gap != null && gap.cause() != Cause.BEHIND;
@@ -127,7 +127,7 @@ public final class ReportsCommand implements Callable<Integer> {
     } else if (gap != null
         && format == null
         && printed.add(gap.incidentOrId() + (gap.to() == null) + isNotice)) {
-      Out.paragraph(ReportText.of(gap));
+      Out.paragraph(isNotice ? ReportText.ofNotice(gap) : ReportText.of(gap));
     }
   }
 
