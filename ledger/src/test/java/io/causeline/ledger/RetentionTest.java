@@ -56,7 +56,7 @@ class RetentionTest {
   }
 
   @Test
-  void aRestoredLimitOfAgeWaitsUntilItIsSetAgain() throws Exception {
+  void aRestoredLimitWaitsUntilItIsSetAgainOrADiskIsLow() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 3)) {
       cluster.clock = now::get;
       cluster.startAll();
@@ -73,8 +73,12 @@ class RetentionTest {
       cluster.awaitReady();
       Ledger ledger = cluster.get(0);
 
-      // The limit of size still holds, and shows when the leader has looked.
       ledger.submit(Samples.reports(2_000, 2_100)).get();
+      // The leader looks every second or so. A slow one only makes this check weaker.
+      Thread.sleep(3_000);
+      assertThat(ledger.view().reports()).isEqualTo(kept + 100);
+
+      cluster.freeBytes.put(1, 70L << 20);
       cluster.await("some go", () -> ledger.view().reports() < kept + 100);
       assertThat(ledger.view().reports()).isGreaterThan(kept - 100);
 

@@ -30,7 +30,7 @@ final class Expiry {
 
   static final long ENDED_NODES_KEPT_MICROS = 48 * 3_600_000_000L;
 
-  /** The operator's time to lift a limit of age again, which a restore has brought back. */
+  /** The operator's time to lift a limit again, which a restore has brought back. */
   private static final long SPARED_AFTER_RESTORE_MICROS = 24 * 3_600_000_000L;
 
   private Expiry() {}
@@ -39,9 +39,10 @@ final class Expiry {
   static Command.@Nullable Expire find(View view, Database.Reading stored) {
     Retention kept = view.storage().retention();
     if (mayBeLifted(view, stored)) {
-      kept = new Retention(0, kept.reportBytes(), 0, 0);
+      // Returning monitors may hand in far more than the backup's limit, but disks must not fill.
+      kept = new Retention(0, view.storage().lowMonitors().isEmpty() ? 0 : kept.reportBytes(), 0, 0);
     }
-    List<String> reports = reports(view, stored, cutOff(view, kept.reportSeconds()));
+    List<String> reports = reports(view, stored, kept);
     List<String> gaps = gaps(stored, cutOff(view, kept.gapSeconds()));
     List<Integer> nodes = nodes(view, cutOff(view, kept.nodeSeconds()));
     return reports.isEmpty() && gaps.isEmpty() && nodes.isEmpty()
@@ -61,8 +62,9 @@ final class Expiry {
     return seconds == 0 ? Long.MIN_VALUE : view.rosterTime() - seconds * 1_000_000;
   }
 
-  private static List<String> reports(View view, Database.Reading stored, long cutOff) {
-    long allowed = view.storage().retention().reportBytes();
+  private static List<String> reports(View view, Database.Reading stored, Retention kept) {
+    long cutOff = cutOff(view, kept.reportSeconds());
+    long allowed = kept.reportBytes();
     long[] excess = {allowed == 0 ? 0 : view.storage().reportBytes() - allowed};
     List<String> ids = new ArrayList<>();
     if (excess[0] > 0 || cutOff != Long.MIN_VALUE) {
