@@ -11,6 +11,7 @@ A monitor with no ledger waits before it makes any folder, since on most file sy
 
 **A design that lost, on paper.** Trying the start again after any failure on a full disk would hide a taken port or a second monitor on the folder.
 
-**Cost.** A monitor that waits has no port open, so the reason is only in its log.
+**Later.** A monitor that waited had no port open, so the reason was only in its log. It now holds its API's port, and refuses each request with the reason. The other ports need the native code.
+`status` asks the monitors that are listed as down, which costs it half a second if one is silent.
 
 **Tests.** `lab/finds/run load-4`, seen failing, on tmpfs. `DiskTest` covers the wait itself.

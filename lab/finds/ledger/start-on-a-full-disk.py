@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A monitor starts with an empty folder on a disk that has 1 MB free.
 
-It must say why it waits, and join once there is room. This needs root. CONTROL=1 leaves it room.
+It must say why it waits, in its log and in `status`, and join once there is room. This needs root. CONTROL=1 leaves it room.
 """
 
 import sys
@@ -21,7 +21,9 @@ with FaultyCluster(network=True) as c:
     time.sleep(20)
     code, log = c.monitors[4].poll(), (c.work / "monitor-4.log").read_text()
     say("its exit code is", code, "and it last said:", log.splitlines()[-1])
-    if code is not None or not (CONTROL or "is full" in log):
+    status = c.administer("status").text
+    say(status)
+    if code is not None or not (CONTROL or ("is full" in log and "is full" in status)):
         sys.exit(1)
     sh(f"mount -o remount,size=900m {c.data(4)}")
     c.await_ready()

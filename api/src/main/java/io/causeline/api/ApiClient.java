@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import java.util.Collection;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.AuditEntry;
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * is cut off. Methods throw {@link Refusal}, and may be called from many threads.
  */
 public final class ApiClient {
+  /** The reason of a refusal if a monitor's port is not open. */
+  public static final String NOT_LISTENING = "cannot connect";
+
   private static final String STATUS = "/api/v1/status";
   private static final String BASIS = "/api/v1/basis";
   private static final String REPORT_FEED = "changes/reports";
@@ -176,6 +180,16 @@ public final class ApiClient {
         .filter(this::isReady)
         .map(URI::getAuthority)
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Why those of these monitors that do not stay silent are not ready, by their API's address. It
+   * asks only addresses that this client was given.
+   */
+  public Map<String, String> whyNotReady(Collection<String> addresses, Duration timeout) {
+    List<URI> asked =
+        connection.monitors().stream().filter(it -> addresses.contains(it.getAuthority())).toList();
+    return connection.refusals(asked, Connection.READY, timeout);
   }
 
   private boolean isReady(URI monitor) {

@@ -38,6 +38,8 @@ public final class Connection {
   /** What a POST sends. */
   record Post(Object body, @Nullable String basis, Map<String, String> headers) {}
 
+  private static final String NO_ANSWER = "no answer in time";
+
   private final List<URI> monitors;
   private final HttpClient http;
   private final boolean tls;
@@ -177,6 +179,21 @@ public final class Connection {
     return join(first);
   }
 
+  /** Why each of these refuses a read, by its address. One that is silent is left out. */
+  Map<String, String> refusals(List<URI> asked, String path, Duration timeout) {
+    Map<URI, CompletableFuture<String>> answers = new TreeMap<>();
+    for (URI monitor : asked) {
+      answers.put(
+          monitor,
+          send(monitor, path, null, timeout)
+              .handle((body, failure) -> failure == null ? NO_ANSWER : asRefusal(failure).getMessage()));
+    }
+    Map<String, String> reasons = new TreeMap<>();
+    answers.forEach((monitor, answer) -> reasons.put(monitor.getAuthority(), join(answer)));
+    reasons.values().removeIf(NO_ANSWER::equals);
+    return reasons;
+  }
+
   byte[] ask(URI monitor, String path, @Nullable Post body, Duration timeout) {
     return join(send(monitor, path, body, timeout));
   }
@@ -269,9 +286,9 @@ public final class Connection {
       if (cause instanceof Refusal refusal) {
         return refusal;
       } else if (cause instanceof TimeoutException) {
-        return Refusal.unavailable("no answer in time");
+        return Refusal.unavailable(NO_ANSWER);
       } else if (cause instanceof ConnectException) {
-        return Refusal.unavailable("cannot connect");
+        return Refusal.unavailable(ApiClient.NOT_LISTENING);
       } else if (cause instanceof SSLException) {
         return Refusal.unavailable("TLS failed; check --credentials (" + cause.getMessage() + ")");
       }

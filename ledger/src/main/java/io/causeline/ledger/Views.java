@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 public final class Views {
   private static final Logger LOG = LoggerFactory.getLogger(Views.class);
 
+  public static final String CATCHING_UP = "this monitor is catching up";
+  public static final String STARTING_FROM = "the monitors are starting from the data of ";
+
   public static final View.Health STARTING =
       new View.Health(null, List.of(), "this monitor is starting", null);
 

@@ -1,5 +1,9 @@
 package io.causeline.monitor;
 
+import io.causeline.ledger.Views;
+import io.causeline.ledger.LedgerSizes;
+import java.util.function.Supplier;
+import java.io.Closeable;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.Ledger;
@@ -100,17 +104,12 @@ public final class Monitor implements AutoCloseable {
   }
 
   private void open() throws IOException {
-    if (!Files.exists(config.dir().resolve("ledger"))) {
-      Mounts.OF_THIS_MACHINE.requireMounted(config.dir());
-      // Even a folder takes room. A ledger that is there first gives up its spare file.
-      DiskRoom.awaitRoomToStart(config.dir());
-    }
-    lockFolder();
-    memory.warnIfTooLarge();
     Path credentials = config.credentials();
-    RenewedCredentials tls = credentials == null ? null : new RenewedCredentials(credentials);
+    var http = new InetSocketAddress(config.bindHost(), config.self().httpPort());
+    var api = new ApiConfig(http, credentials, config.webhooks());
     // The ledger comes first, since it says where Netty unpacks its native code.
-    Ledger ledger = openLedger();
+    Ledger ledger = openOnceThereIsRoom(api);
+    RenewedCredentials tls = credentials == null ? null : new RenewedCredentials(credentials);
     takeInitFile(ledger);
     stages = new RunningStages(config, memory, tls, ledger, clock, keptTime::now, counters);
     Executor renewal = workers.droppingWhenBehind("renewal", 1);
@@ -128,7 +127,6 @@ public final class Monitor implements AutoCloseable {
     Executor timekeeping = workers.droppingWhenBehind("time", 1);
     opened.push(ledger.onChange(view -> timekeeping.execute(() -> keepTime(view)))::run);
 
-    var http = new InetSocketAddress(config.bindHost(), config.self().httpPort());
     var backend =
         new MonitorBackend(
             ledger,
@@ -138,7 +136,26 @@ public final class Monitor implements AutoCloseable {
             (query, job) -> stages().story(query, job),
             (study, job) -> stages().study(study, job),
             from -> stages().phases(from));
-    keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
+    keep(ApiServer.start(api, backend));
+  }
+
+  private Ledger openOnceThereIsRoom(ApiConfig api) throws IOException {
+    boolean isNew = !Files.exists(config.dir().resolve("ledger"));
+    if (isNew) {
+      Mounts.OF_THIS_MACHINE.requireMounted(config.dir());
+    }
+    Supplier<@Nullable String> lack = () -> DiskRoom.whyNoStart(config.dir(), LedgerSizes.DEFAULT);
+    Supplier<String> reason =
+        () -> Objects.requireNonNullElse(lack.get(), Views.STARTING.problem());
+    try (Closeable unused = lack.get() == null ? null : ApiServer.excusing(api, reason)) {
+      if (isNew) {
+        // Even a folder takes room. A ledger that is there first gives up its spare file.
+        DiskRoom.awaitRoomToStart(config.dir());
+      }
+      lockFolder();
+      memory.warnIfTooLarge();
+      return openLedger();
+    }
   }
 
   /** The file stays until there is a cluster, so that a first start may be interrupted. */

@@ -1,5 +1,8 @@
 package io.causeline.api.server;
 
+import io.javalin.http.Handler;
+import java.util.function.Supplier;
+import java.io.Closeable;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Backend;
 import io.causeline.api.Guard;
@@ -27,10 +30,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   public static ApiServer start(ApiConfig config, Backend backend) {
-    RenewedCredentials credentials = load(config.credentials());
-    if (credentials == null && !config.listen().getAddress().isLoopbackAddress()) {
-      throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
-    }
+    RenewedCredentials credentials = credentialsOf(config);
     PageAddress page = new PageAddress(backend, credentials != null);
     Webhooks webhooks = new Webhooks(config.webhooks(), backend, page);
     PageFailover pages = new PageFailover(backend.ledger(), credentials != null);
@@ -51,6 +51,26 @@ public final class ApiServer implements AutoCloseable {
             });
     webhooks.start();
     return new ApiServer(server, webhooks);
+  }
+
+  /** Holds the port for a monitor that cannot start yet, and gives the reason to all who ask. */
+  public static Closeable excusing(ApiConfig config, Supplier<String> reason) {
+    RenewedCredentials credentials = credentialsOf(config);
+    Guard guard = new Guard(config.listen().getHostString(), credentials, List::of);
+    Handler refusal =
+        http -> {
+          guard.handle(http);
+          throw Refusal.unavailable(reason.get());
+        };
+    return WebServer.start(config.listen(), credentials, refusal, routes -> {})::stop;
+  }
+
+  private static @Nullable RenewedCredentials credentialsOf(ApiConfig config) {
+    RenewedCredentials credentials = load(config.credentials());
+    if (credentials == null && !config.listen().getAddress().isLoopbackAddress()) {
+      throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
+    }
+    return credentials;
   }
 
   private static @Nullable RenewedCredentials load(@Nullable Path folder) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Clients {
   private Clients() {}
 
-  static String apiAddress(MonitorAddress monitor) {
+  public static String apiAddress(MonitorAddress monitor) {
     return monitor.host() + ":" + monitor.httpPort();
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.cli.cluster;
 
+import java.util.Map;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
@@ -32,7 +33,7 @@ public final class LocalCluster {
   public static final int FORMAT = 1;
   private static final String LAYOUT_FILE = "cluster.json";
   private static final int PORT_TRIES = 3;
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration ASKS_WHY_AFTER = Duration.ofSeconds(30);
 
   /** What {@code up} was asked for. It is kept, so that a later {@code up} needs no options. */
   public record Layout(
@@ -198,19 +199,38 @@ public final class LocalCluster {
       started.add(monitor.start(options, arguments, joined(layout.webhooks(), " ")));
     }
     ApiClient client = client();
-    long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
+    long askedAt = System.nanoTime();
+    var patience = new StartPatience(askedAt);
     while (!down.stream().allMatch(mayBeAsked) || !membersAreReady(client)) {
       for (int index = 0; index < down.size(); index++) {
         if (!started.get(index).isAlive()) {
           return down.get(index);
         }
       }
-      if (System.nanoTime() > deadline) {
-        throw Refusal.unavailable("not every monitor is ready; see: causeline status --dir " + dir);
+      if (System.nanoTime() - askedAt > ASKS_WHY_AFTER.toNanos()) {
+        askedAt = System.nanoTime();
+        requireHope(client, patience);
       }
       Thread.sleep(100);
     }
     return null;
+  }
+
+  private void requireHope(ApiClient client, StartPatience patience) {
+    List<String> running =
+        processes().stream()
+            .filter(it -> it.process().isPresent())
+            .map(it -> Clients.apiAddress(it.address()))
+            .toList();
+    Map<String, String> reasons = client.whyNotReady(running, ASKS_WHY_AFTER);
+    if (patience.isOver(reasons.values(), System.nanoTime())) {
+      throw Refusal.unavailable(
+          "not every monitor is ready; see: causeline status --dir "
+              + dir
+              + reasons.entrySet().stream()
+                  .map(it -> "\n  " + it.getKey() + ": " + it.getValue())
+                  .collect(Collectors.joining()));
+    }
   }
 
   /** A monitor that was removed is started, so that it can be added again, but is never ready. */

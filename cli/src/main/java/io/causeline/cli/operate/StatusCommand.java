@@ -1,5 +1,10 @@
 package io.causeline.cli.operate;
 
+import io.causeline.monitor.net.MonitorAddress;
+import io.causeline.cli.cluster.Clients;
+import io.causeline.api.ApiClient;
+import java.util.List;
+import java.time.Duration;
 import io.causeline.api.Status;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
@@ -14,6 +19,8 @@ import picocli.CommandLine.Option;
     name = "status",
     description = "Show how far checking has come, and the monitors, nodes and rules.")
 public final class StatusCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
   @Mixin ClusterOptions cluster;
 
   @Option(names = "--json", description = "Print one JSON object.")
@@ -21,12 +28,31 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Status status = cluster.client().status();
+    ApiClient client = cluster.client();
+    Status status = client.status();
     if (json) {
       Out.json(status);
     } else {
       Out.lines(StatusText.of(status));
+      tellOfThoseDown(client, status);
     }
     return Exit.OK;
+  }
+
+  /** One that waits for room on its disk has no port open for the other monitors. */
+  private static void tellOfThoseDown(ApiClient client, Status status) {
+    List<String> down =
+        status.monitors().stream()
+            .filter(it -> !it.up())
+            .map(it -> Clients.apiAddress(MonitorAddress.parse(it.name())))
+            .toList();
+    client
+        .whyNotReady(down, PATIENCE)
+        .forEach(
+            (address, why) -> {
+              if (!why.equals(ApiClient.NOT_LISTENING)) {
+                Out.line(address + " is listed as down, and answers: " + why);
+              }
+            });
   }
 }

@@ -91,21 +91,25 @@ public final class DiskRoom {
   }
 
   public static void awaitRoomToStart(Path dir, LedgerSizes limits) throws IOException {
+    String why = whyNoStart(dir, limits);
+    if (why != null) {
+      LOG.warn("{}", why);
+    }
+    while (whyNoStart(dir, limits) != null) {
+      pause(dir);
+    }
+  }
+
+  /** Null if the disk has room for a start. */
+  public static @Nullable String whyNoStart(Path dir, LedgerSizes limits) {
     Path existing = dir.toAbsolutePath();
     while (!Files.exists(existing) && existing.getParent() != null) {
       existing = existing.getParent();
     }
-    for (boolean said = false;
-        limits.freeBytes().applyAsLong(existing) < START_BYTES;
-        said = true) {
-      if (!said) {
-        LOG.warn(
-            "the disk that holds {} is full; this monitor starts once {} MB are free",
-            dir,
-            START_BYTES / MEGABYTE);
-      }
-      pause(dir);
-    }
+    return limits.freeBytes().applyAsLong(existing) >= START_BYTES
+        ? null
+        : "the disk that holds %s is full; this monitor starts once %d MB are free"
+            .formatted(dir, START_BYTES / MEGABYTE);
   }
 
   private static void pause(Path dir) throws InterruptedIOException {

@@ -1,5 +1,6 @@
 package io.causeline.ledger.membership;
 
+import io.causeline.ledger.Views;
 import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.group.Consent;
@@ -160,7 +161,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
             givenUp != null,
             givenUp != null && source.clusterId() != 0 && intact(present, source) <= votes / 2);
     return new Recovery(
-        true, proposal, "the monitors are starting from the data of " + source.self().name());
+        true, proposal, Views.STARTING_FROM + source.self().name());
   }
 
   private static long intact(List<ReplicaStatus> voters, ReplicaStatus source) {

@@ -391,7 +391,7 @@ public final class Supervisor implements AutoCloseable {
                   : ". It then hands in anything on its disk that a recovery gave up");
       return;
     }
-    problem = "this monitor is catching up";
+    problem = Views.CATCHING_UP;
     Boolean granted = askToVote(leader).exceptionally(silent -> null).join();
     if (!Boolean.TRUE.equals(granted)) {
       if (granted != null) {
@@ -514,7 +514,7 @@ public final class Supervisor implements AutoCloseable {
     problem =
         votes
             ? "this monitor does not hear from the leader, " + leader.self().name()
-            : "this monitor is catching up";
+            : Views.CATCHING_UP;
     if (!votes) {
       if (!askToVote(leader).exceptionally(silent -> true).join()) {
         throw new IOException("another monitor has taken the vote");
