@@ -25,6 +25,6 @@ Files are still copied when the disk can spare that without the archive's giving
 
 - A damaged store goes first, once a whole one is on offer.
 - An open archive then takes no copies, so the others fetch what only such archives hold. It drops once a count finds nothing left to fetch. That gives turns with no lock: whichever counts later sees that the other is about to drop. It waits 2 minutes at most, since no count ends while the cluster is down.
-- The archive of a monitor that has no ledger is closed, and drops with no such count. That takes a voter that is far behind, or whose room something else has taken. At most two can be so while reports are safe, so three copies of a slice leave one.
+- The archive of a monitor that has no ledger is closed. At first it dropped with no such count, which [lost both of two copies](../bugs/recovery/closed-archives-drop-both-copies.md).
 
 Volumes are dropped whole, and had up to 256 MB however small the archive was. New ones have a sixteenth of what it holds, and 8 MB at least.

@@ -42,8 +42,30 @@ With an index for under about 20 s, the read-ahead and a takeover's replay alone
 | `full-log.py`'s burst on logs of 32 MB, with room in the archives, one run each | Time was skipped, and 291 of 332 violations had reports | The logs grew to 67 MB, nothing was skipped, and 357 of 357 had reports |
 | Simulated backlog of 61 s, with indexes for 33 s, and two monitors killed in it | Time was skipped | Every violation has its report and its whole chain |
 
+## A nearly full disk
+
+The log borrowed only while three times the reserve was free. An archive that has filled its disk leaves twice the reserve, so exactly there the log never got the archive's room.
+It now borrows down to one and a half times the reserve, which leaves the checkpoints theirs. The archive gives way above that. It used to give only a quarter in the first 30 s, and now gives the backlog's size more at once.
+
+## A monitor with room that is no holder
+
+| Option | Against it |
+|---|---|
+| A full log refuses new batches while others have room, so that intakes go on to those | Each refusal delays a confirmation by 0.6 s. The full log must still take the slices that it links, which then lie behind newer ones, so it grows without a bound |
+| Choose new slices' holders by their room | Logs drop their oldest time, which was placed before anybody was short |
+| Ask every monitor for a slice that its holders have dropped | With equal logs, one that never had the slice would seal it as lost, slice by slice, where a skip is quicker and says why |
+| **A monitor with more room fetches the slices whose holders are all half full, and says which it has** | It costs the network one or two more copies of those slices, in an overload |
+
+Heartbeats say how much of its possible room each log's backlog takes. A rescuer needs ten points less than each holder, so logs that fill alike fetch nothing.
+
+The first version fetched only slices that were 3 s old. The simulation's shortest logs hold 2.5 s, so it got nothing. It now goes by what the nodes have sent.
+Logs that short are still too quick for it, since they are full one heartbeat after they are half full.
+
+In the simulation, with a backlog of 22 s and logs for 5 to 10 s, one seed: three or four such logs of five now skip nothing, and five do.
+
 ## What is left
 
-- A backlog beyond both sizes is still dropped, under a gap. So is one beyond `--log-size` on a disk that is nearly full.
-- A log that is full drops its copy though another monitor, which is none of that slice's holders, has room. Such a slice is lost only if all three holders are full.
+- A backlog for which no monitor has room is dropped, under a gap. That cannot be otherwise.
+- A piece that comes over 5 s late, after its slice was rescued, is not fetched again.
+- With four short logs that also had indexes for only 5 s, one violation had a gap, since its chain's events had gone before the rescue began.
 - Each partition keeps 16 s around it in the index. If they are spread over more than twice what it holds, the slowest one's time is still dropped.

@@ -10,7 +10,6 @@ CONTROL=1 has larger disks. It needs root, 4 GB of memory for the disks, and abo
 import sys
 
 sys.dont_write_bytecode = True
-import contextlib
 import shutil
 import time
 
@@ -20,46 +19,13 @@ from harness.network import own_namespaces
 from harness.processes import execute
 from harness.script import CONTROL, FINDS, give_up, say, wait_for
 from harness.setups.upkeep import PAID, App, Rig
+from hoard import RULES, feed, has_story, megabytes
 
-RULES = """show a, b, c, d
-rule archived { when Carrier sends Spill must not be preceded by Carrier sends Mop within 1h }
-""" + "".join(
-    f"rule spill-{it} {{ never Carrier sends Spill }}\n" for it in range(8)
-)
 LEFT_BY_AN_ARCHIVE = 325  # Megabytes, on any disk of up to 1.9 GB.
 
 
-def megabytes(pattern):
-    totals = [0 for _ in rig.members]
-    for monitor in rig.members:
-        for file in rig.data(monitor).glob(pattern):
-            with contextlib.suppress(FileNotFoundError):
-                totals[monitor] += file.stat().st_size
-    return [it >> 20 for it in totals]
-
-
-def feed(line, pause, is_enough):
-    def once():
-        for _ in range(10):
-            app.tell(line)
-            time.sleep(pause)
-        return is_enough()
-
-    if not wait_for(once, 400, 0):
-        give_up("the disks did not fill")
-
-
-def has_story(key):
-    job = ""
-    while (answer := rig.call(0, f"trace?key={key}&since=1h{job}", timeout=30))[0] == 200:
-        if not answer[1].get("progress"):
-            return "Release" in str(answer[1]["events"])
-        job = f"&job={answer[1]['progress']['job']}"
-    give_up(f"a story was refused: {answer}")
-
-
 def is_upgraded():
-    least[:] = map(min, least, megabytes("archive/*"))
+    least[:] = map(min, least, megabytes(rig, "archive/*"))
     return all(rig.get(monitor, "ready") for monitor in rig.members)
 
 
@@ -80,9 +46,9 @@ with Rig() as rig, small_disks(1600, *map(rig.data, range(3))):
     time.sleep(12)
     keys = [key for key, _, _ in shop.flows()[-40::4]]
     shop.exit()
-    feed("spill", 0.1, lambda: (rig.get(0, "retention") or {}).get("reportBytes", 0) >= 345 << 20)
+    feed(app, "spill", 0.1, lambda: (rig.get(0, "retention") or {}).get("reportBytes", 0) >= 345 << 20)
     say("the reports are stored")
-    feed("carry", 0.02, lambda: min(megabytes("archive/*")) >= 110)
+    feed(app, "carry", 0.02, lambda: min(megabytes(rig, "archive/*")) >= 110)
     app.exit()
     time.sleep(5)
     rig.stop()  # A restart drops the Raft logs, which would otherwise take seven minutes to go.
@@ -92,12 +58,12 @@ with Rig() as rig, small_disks(1600, *map(rig.data, range(3))):
     for folder in map(rig.data, rig.members):
         size = (shutil.disk_usage(folder).used >> 20) + LEFT_BY_AN_ARCHIVE + 300 * CONTROL
         execute("mount", "-o", f"remount,size={size}m", folder)
-    known = [key for key in keys if has_story(key)]
+    known = [key for key in keys if has_story(rig, key)]
     if len(known) < 8:
         give_up("the flows had no stories before the upgrade")
     rig.stop()
-    least = megabytes("archive/*")
-    say("megabytes of the databases:", megabytes("ledger/store-*/*.sst"), "and archives:", least)
+    least = megabytes(rig, "archive/*")
+    say("megabytes of the databases:", megabytes(rig, "ledger/store-*/*.sst"), "and archives:", least)
     rig.program = latest
     rig.start()
     if not wait_for(is_upgraded, 200):
@@ -105,8 +71,8 @@ with Rig() as rig, small_disks(1600, *map(rig.data, range(3))):
     say("the cluster serves; at their smallest the archives had", least)
     rig.await_ready(limit=60, path="steady")
     time.sleep(20)
-    kept = [key for key in known if has_story(key)]
-    say("the archives have", megabytes("archive/*"), "; warning:", rig.status().get("warning"))
+    kept = [key for key in known if has_story(rig, key)]
+    say("the archives have", megabytes(rig, "archive/*"), "; warning:", rig.status().get("warning"))
     rig.stop()
 print(f"flows with a story: {len(known)} before the upgrade, and {len(kept)} after")
 sys.exit(0 if kept == known else 1)

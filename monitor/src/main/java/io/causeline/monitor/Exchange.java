@@ -430,7 +430,7 @@ public final class Exchange {
             peers.lineage(),
             view.rosterTime(),
             view.overallCheckedThrough(),
-            stages.store.firstSlice(),
+            stages.logState(),
             listening,
             standing,
             marks,

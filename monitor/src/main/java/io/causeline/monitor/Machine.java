@@ -46,14 +46,11 @@ public interface Machine {
 
   WarningStore warningStore();
 
-  /** Call it once the cluster is known. */
-  ArchiveFiles archiveFiles(long cluster);
+  /** Whoever opens them deletes those of any other lineage. Call it on the archive's thread. */
+  ArchiveFiles archiveFiles(long lineage);
 
-  /**
-   * Makes way for the ledger in an archive that is not open, since a monitor with no ledger does
-   * not know its cluster. Call it on the archive's thread.
-   */
-  default void trimClosedArchive() throws IOException {}
+  /** The lineage of the old slices on the disk, or 0 if there are none. */
+  long archivedLineage();
 
   /** The settings for a new half of the engine. The last key owner's state memory is taken back. */
   EngineConfig engineConfig(boolean forKeys, Lookout lookout);

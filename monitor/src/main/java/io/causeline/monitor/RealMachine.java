@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import java.io.UncheckedIOException;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.ledger.disk.DiskRoom;
@@ -152,16 +153,28 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   @Override
-  public synchronized ArchiveFiles archiveFiles(long cluster) {
-    archive = archive != null ? archive : new DiskArchive(archiveFolder(), cluster, ledgerClaim);
+  public synchronized ArchiveFiles archiveFiles(long lineage) {
+    if (archive == null || !archive.isOf(lineage)) {
+      // The one before may have files open, which this one will delete.
+      closeArchive();
+      archive = new DiskArchive(archiveFolder(), lineage, ledgerClaim);
+    }
     return archive;
   }
 
-  @Override
-  public synchronized void trimClosedArchive() throws IOException {
-    if (archive == null) {
-      DiskArchive.trim(archiveFolder(), ledgerClaim);
+  private void closeArchive() {
+    try {
+      if (archive != null) {
+        archive.close();
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
+  }
+
+  @Override
+  public long archivedLineage() {
+    return DiskArchive.lineageIn(archiveFolder());
   }
 
   private Path archiveFolder() {
@@ -209,9 +222,7 @@ final class RealMachine implements Machine, AutoCloseable {
   public synchronized void close() throws IOException {
     state.close();
     indexes.close();
-    if (archive != null) {
-      archive.close();
-    }
+    closeArchive();
   }
 
   /** An index can be made again, so it leaves room for what cannot. */

@@ -259,7 +259,7 @@ final class RunningStages implements AutoCloseable {
     return switch (topic) {
       case HEARTBEAT, PIECES_HELD, WARNINGS, TIME_ASKED, TIME_TOLD -> SendTiming.AHEAD;
       case PIECE, FETCHED_PIECE -> SendTiming.GATHERED;
-      case FETCH_ANSWERED, CHAIN_PART -> SendTiming.AT_ONCE;
+      case FETCH_ANSWERED, CHAIN_PART, FOR_ARCHIVE -> SendTiming.AT_ONCE;
       case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER, STORY -> SendTiming.PROMPT;
     };
   }

@@ -1,5 +1,7 @@
 package io.causeline.monitor;
 
+import io.causeline.monitor.peer.LogState;
+import io.causeline.monitor.store.Rescue;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Phase;
@@ -66,6 +68,7 @@ public final class Stages {
           Topic.FETCHED_PIECE,
           Topic.FOR_SLICE_OWNER,
           Topic.FOR_KEY_OWNER,
+          Topic.FOR_ARCHIVE,
           Topic.CHAIN_PART_WANTED,
           Topic.CHAIN_PART,
           Topic.TIME_ASKED);
@@ -92,6 +95,8 @@ public final class Stages {
   private final Fetcher fetcher;
   private final FetchServer fetchServer;
   private final Refill refill;
+  private final Rescue rescue;
+  private final ArchiveStage archive;
   private final Machine.Loop sliceLoop;
   private final Machine.Loop keyLoop;
   private final Machine.Loop keeperLoop;
@@ -155,6 +160,7 @@ public final class Stages {
             around, machine.exchangeThread(), machine.compilerThread(), rulebook, relay, marks);
     fetcher = new Fetcher(around, store, marks, assigned);
     refill = new Refill(around, store, fetcher, assigned, this::keepsUp);
+    rescue = new Rescue(around, store, fetcher, marks, assigned);
     fetchServer = new FetchServer(around, store, intake, machine.readerThread());
     keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, queues);
     Post post = new EnginePost();
@@ -166,6 +172,8 @@ public final class Stages {
             post,
             archiveLoop::wake,
             problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
+    archive =
+        new ArchiveStage(around, machine, engineConfig(false), post, old, archiveLoop::wake);
     slices =
         new SliceStage(
             around,
@@ -194,7 +202,7 @@ public final class Stages {
     keyLoop.start(keys::tick);
     keeperLoop.start(keeper::tick);
     storeLoop.start(this::keepStore);
-    archiveLoop.start(this::keepArchive);
+    archiveLoop.start(archive::tick);
     machine.loop("pulse").start(new Pulse(around, () -> calm)::tick);
   }
 
@@ -299,6 +307,7 @@ public final class Stages {
           keyLoop.wake();
         }
       }
+      case FOR_ARCHIVE -> archive.received(peer, body);
       case CHAIN_PART_WANTED -> keeper.partWanted(peer, body);
       case CHAIN_PART -> keeper.partReceived(body);
       case STORY -> storyMail.accept(peer, body);
@@ -341,6 +350,10 @@ public final class Stages {
 
   private boolean keepsUp() {
     return keys.workLagMicros() < Timing.AGENT_RESENDS;
+  }
+
+  LogState logState() {
+    return rescue.logState();
   }
 
   /** Whether it has the copies of records that it should, recent and archived. */
@@ -400,10 +413,13 @@ public final class Stages {
   private KeyOwner newKeyOwner(Post post) {
     EngineConfig config = engineConfig(true);
     config.lostThrough = around.ledger().view().lineage().lostThrough();
+    config.lostFrom = around.ledger().view().lineage().lostFrom();
     config.checkedThrough = () -> around.ledger().view().promisedThrough();
     config.logKeeps = slice -> !store.hasExpired(slice);
     config.allLogsReach = slice -> logBeginnings().allMatch(first -> first <= slice);
-    config.firstLogged = () -> logBeginnings().min().orElseThrow();
+    // A log that is still being read says 0.
+    config.firstLogged = () -> logBeginnings().filter(it -> it > 0).min().orElse(Long.MAX_VALUE);
+    config.rescued = rescue::ofAll;
     config.heardThrough =
         node -> {
           BatchHeader newest = store.index().newest(node);
@@ -415,16 +431,7 @@ public final class Stages {
   private LongStream logBeginnings() {
     return LongStream.concat(
         LongStream.of(store.firstSlice()),
-        around.peers().live().stream().mapToLong(peer -> peer.latest().logBegins()));
-  }
-
-  private long keepArchive() {
-    try {
-      machine.trimClosedArchive();
-    } catch (IOException failure) {
-      around.counters().warn(Counters.Count.DISK_ERRORS, "cannot drop old slices: " + failure);
-    }
-    return old.tick() ? 0 : Timing.QUICK_RETRY;
+        around.peers().live().stream().mapToLong(peer -> peer.latest().log().begins()));
   }
 
   private long keepStore() {
@@ -440,10 +447,12 @@ public final class Stages {
     long checked = view.overallCheckedThrough();
     view.checkedThrough().forEach(store::noteReached);
     all.forEach(judging -> store.noteReached(judging.frontier()));
+    store.mayTakeFromArchive(old.bytes());
     boolean more = store.upkeep(lineage, view.rosterTime(), keptFrom - searchMicros, checked);
     pieceIndex.hold(store.heapBytes());
-    old.lend(store.borrowedBytes());
+    old.lend(store.borrowedBytes(), store.backlogBytes());
     boolean refilling = refill.tick(view, needs.neededFrom() - searchMicros);
+    refilling |= rescue.tick(view);
     return more
         ? 0
         : refilling
@@ -487,6 +496,11 @@ public final class Stages {
     @Override
     public void toSliceOwner(String monitor, byte[] message) {
       around.links().send(monitor, Topic.FOR_SLICE_OWNER, message);
+    }
+
+    @Override
+    public void toArchive(String monitor, byte[] message) {
+      archive.send(monitor, message);
     }
 
     @Override

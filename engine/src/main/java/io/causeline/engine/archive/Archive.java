@@ -402,15 +402,30 @@ public final class Archive {
 
   /**
    * Drops the oldest volumes until it owes the ledger no room, and returns whether it dropped any.
-   * It keeps them if all together would be too little.
+   * It keeps them if all together would be too little, and keeps all slices after {@code last}.
    */
-  public boolean dropOwed() throws IOException {
+  public boolean dropOwed(long last) throws IOException {
     long before = bytes;
     long owed = files.owedBytes();
-    while (owed > 0 && owed <= bytes && dropOldest()) {
+    while (owed > 0 && owed <= bytes && oldest().filter(it -> it.lastSlice <= last).isPresent()) {
+      dropOldest();
       owed = files.owedBytes();
     }
     return bytes < before;
+  }
+
+  /** The last slice of the oldest volumes that together have so many bytes. */
+  public long lastSliceOfOldest(long wantedBytes) {
+    List<Volume> byAge = new ArrayList<>(volumes.values());
+    byAge.sort(Comparator.comparingLong(volume -> volume.lastSlice));
+    long left = wantedBytes;
+    for (Volume volume : byAge) {
+      left -= sizeOf(volume.serial);
+      if (left <= 0) {
+        return volume.lastSlice;
+      }
+    }
+    return newestSlice;
   }
 
   /** The size of the volume that {@link #dropOldest} would drop. */

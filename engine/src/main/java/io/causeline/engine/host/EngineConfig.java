@@ -1,5 +1,7 @@
 package io.causeline.engine.host;
 
+import java.util.function.Supplier;
+import java.util.List;
 import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
@@ -116,6 +118,9 @@ public final class EngineConfig {
   /** If not 0, nothing is known of this time or any earlier, whatever the roster says. */
   public long lostThrough;
 
+  /** The start of that time, or 0 if it is not known. */
+  public long lostFrom;
+
   /** Even a whole slice of that time can gain a node, which returns and hands in its spool. */
   public boolean isBeforeRecovery(long slice) {
     return slice < Slices.of(lostThrough);
@@ -132,6 +137,9 @@ public final class EngineConfig {
 
   /** The earliest slice in any monitor's log. */
   public LongSupplier firstLogged = () -> Long.MAX_VALUE;
+
+  /** The monitors that hold slices of a backlog beside those slices' holders. */
+  public Supplier<List<Rescued>> rescued = List::of;
 
   /** By node, about how far its records in the log reach. */
   public IntToLongFunction heardThrough = node -> Long.MAX_VALUE;

@@ -9,6 +9,11 @@ public interface Post {
 
   void toKeyOwner(String monitor, byte[] message);
 
+  /** For the talk between archives, which must also reach a monitor that has no ledger. */
+  default void toArchive(String monitor, byte[] message) {
+    toSliceOwner(monitor, message);
+  }
+
   /** Whether messages to a monitor are piling up, so that one which can be spared should be. */
   default boolean isBackedUp(String monitor) {
     return false;

@@ -185,7 +185,9 @@ final class LateChecking {
     if (recovery == 0 || recovery < notBefore) {
       return;
     }
-    long earliest = Math.max(notBefore, recovery - Outage.SALVAGED_MICROS);
+    // One spool may reach into time that the backup has as checked, where other nodes' do not.
+    long checked = Math.min(config.lostFrom, partition.pass.scope.output.counts.begunAfter());
+    long earliest = Math.max(Math.max(notBefore, checked), recovery - Outage.SALVAGED_MICROS);
     long from = Math.max(config.firstLogged.getAsLong(), Slices.of(earliest));
     // A stand-in ends with the recovery itself, and brings nothing.
     List<Integer> ended =

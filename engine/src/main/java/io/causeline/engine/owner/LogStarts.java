@@ -1,5 +1,8 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.Rescued;
+import java.util.function.Supplier;
+import java.util.List;
 import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Situation;
 import io.causeline.wire.Slices;
@@ -9,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Where the monitors' logs begin, as far as they have refused a slice for that reason. A pass asks
- * the slice's other holders then, and goes on without the slice only once all have dropped it.
+ * the slice's other holders then, and any monitor that has rescued it. It goes on without the slice
+ * only once all have dropped it.
  */
 final class LogStarts {
   private static final int HOLDERS = 3;
@@ -18,6 +22,12 @@ final class LogStarts {
   private static final int PART_PASSED_AHEAD = 16;
 
   private final Map<String, Long> firstKept = new HashMap<>();
+
+  private final Supplier<List<Rescued>> rescued;
+
+  LogStarts(Supplier<List<Rescued>> rescued) {
+    this.rescued = rescued;
+  }
 
   void told(String monitor, long slice) {
     firstKept.put(monitor, slice);
@@ -53,6 +63,10 @@ final class LogStarts {
    */
   long sliceAfterGone(long slice, Situation situation) {
     long start = holders(slice, situation.owners()).mapToLong(this::startOf).min().orElse(slice);
+    for (Rescued it : rescued.get()) {
+      long first = Math.max(it.first(), startOf(it.monitor()));
+      start = first > slice && first <= it.last() ? Math.min(start, first) : start;
+    }
     long reach = Slices.of(situation.rosterTime()) - start;
     long grain = Long.highestOneBit(Math.max(1, reach / PART_PASSED_AHEAD));
     return (start + grain - 1) / grain * grain;
@@ -62,7 +76,11 @@ final class LogStarts {
     return firstKept.getOrDefault(monitor, 0L);
   }
 
-  private static Stream<String> holders(long slice, Owners owners) {
-    return owners.holders(slice).stream().limit(HOLDERS);
+  private Stream<String> holders(long slice, Owners owners) {
+    return Stream.concat(
+        owners.holders(slice).stream().limit(HOLDERS),
+        rescued.get().stream()
+            .filter(it -> it.first() <= slice && slice <= it.last())
+            .map(Rescued::monitor));
   }
 }

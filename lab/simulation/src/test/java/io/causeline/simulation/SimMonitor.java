@@ -243,6 +243,12 @@ final class SimMonitor {
       return disk.archive;
     }
 
+    /** Its ledger never lacks room, so its archive is never read while it is closed. */
+    @Override
+    public long archivedLineage() {
+      return 0;
+    }
+
     @Override
     public EngineConfig engineConfig(boolean forKeys, Lookout lookout) {
       var config = new EngineConfig(64 << 20);

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param lineage the id of the history that the sender works in; 0 until it knows one
  * @param rosterTime how far its view of the ledger reaches
  * @param checkedThrough the earliest of all partitions, in that view
- * @param logBegins the earliest slice in its log
  * @param marks those of its own agents, and with {@code details} those of all running nodes
  * @param details sent about once a second
  */
@@ -23,7 +22,7 @@ public record Heartbeat(
     long lineage,
     long rosterTime,
     long checkedThrough,
-    long logBegins,
+    LogState log,
     Listening listening,
     MonitorState standing,
     List<NodeMarks.Mark> marks,
@@ -70,13 +69,14 @@ public record Heartbeat(
       long lineage,
       long rosterTime,
       long checkedThrough,
-      long logBegins,
+      LogState log,
       Listening listening,
       MonitorState standing,
       List<NodeMarks.Mark> marks,
       @Nullable Details details) {
     ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime).int64(checkedThrough);
-    out.int64(logBegins).int64(listening.since()).int64(listening.through());
+    log.write(out);
+    out.int64(listening.since()).int64(listening.through());
     standing.write(out);
     out.varint(marks.size());
     marks.forEach(mark -> mark.write(out));
@@ -119,7 +119,7 @@ public record Heartbeat(
         in.int64(),
         in.int64(),
         in.int64(),
-        in.int64(),
+        LogState.read(in),
         new Listening(in.int64(), in.int64()),
         MonitorState.read(in),
         in.list(NodeMarks.Mark::read),

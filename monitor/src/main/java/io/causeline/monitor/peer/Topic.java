@@ -24,9 +24,11 @@ public enum Topic {
   WARNINGS,
   /** For a {@link ConfirmedTime}. */
   TIME_ASKED,
-  TIME_TOLD;
+  TIME_TOLD,
+  /** From or to a closed archive. It names its lineage, so it needs no ledger at either end. */
+  FOR_ARCHIVE;
 
-  public static final int PROTOCOL_VERSION = 16;
+  public static final int PROTOCOL_VERSION = 17;
 
   private static final Topic[] ALL = values();
 

@@ -51,27 +51,26 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
   public DiskArchive(Path folder, long cluster, LedgerClaim claim) {
     this.folder = folder;
     this.claim = claim;
-    prefix = Long.toHexString(cluster) + "-";
+    prefix = prefixOf(cluster);
   }
 
-  /** Makes way for the ledger in a folder that nobody has open, whichever cluster's it is. */
-  public static void trim(Path folder, LedgerClaim claim) throws IOException {
-    long owed = claim.owedBytes(folder.toFile().getUsableSpace());
-    File[] files = owed > 0 ? folder.toFile().listFiles() : null;
-    if (files == null || Stream.of(files).mapToLong(File::length).sum() < owed) {
-      return;
-    }
-    Optional<Matcher> any =
-        Stream.of(files)
-            .map(file -> NAME.matcher(file.getName()))
-            .filter(Matcher::matches)
-            .findAny();
-    if (any.isPresent()) {
-      long cluster = Long.parseUnsignedLong(any.get().group(1), 16);
-      try (var disk = new DiskArchive(folder, cluster, claim)) {
-        new Archive(disk, Long.MAX_VALUE, Long.MAX_VALUE).dropOwed();
-      }
-    }
+  /** The cluster whose slices a folder has, or 0. */
+  public static long lineageIn(Path folder) {
+    return Stream.ofNullable(folder.toFile().list())
+        .flatMap(Stream::of)
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .mapToLong(name -> Long.parseUnsignedLong(name.group(1), 16))
+        .findAny()
+        .orElse(0);
+  }
+
+  public boolean isOf(long cluster) {
+    return prefix.equals(prefixOf(cluster));
+  }
+
+  private static String prefixOf(long cluster) {
+    return Long.toHexString(cluster) + "-";
   }
 
   /** It deletes the files of any other cluster. */
@@ -100,7 +99,8 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
     long reserve = DiskRoom.bytesToLeave(folder);
     long spare = free - DiskRoom.bytesLeftByArchive(folder);
     // Room that was made for the ledger is none to fetch old slices into.
-    return new Room(claim.isMade() ? Math.min(0, spare) : spare, free > reserve + reserve / 4);
+    long unclaimed = Math.min(spare, Math.max(0, spare - claim.wantedBytes()));
+    return new Room(unclaimed, free > reserve + reserve / 4);
   }
 
   @Override

@@ -63,6 +63,12 @@ public final class DiskSegments implements SegmentFiles {
     return folder.toFile().getUsableSpace() > 3 * DiskRoom.bytesToLeave(folder);
   }
 
+  /** Checkpoints stop at the reserve itself, and a backlog is never checked without them. */
+  @Override
+  public long bytesForBacklog() {
+    return Math.max(0, folder.toFile().getUsableSpace() - DiskRoom.bytesToLeave(folder) * 3 / 2);
+  }
+
   @Override
   public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
     if (folder.toFile().getUsableSpace() < DiskRoom.bytesToLeave(folder)) {

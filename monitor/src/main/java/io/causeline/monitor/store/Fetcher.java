@@ -131,8 +131,13 @@ public final class Fetcher implements PieceSource {
 
   /** Asks the other monitors alone, and returns whether none of them has more to send. */
   synchronized boolean fetchCopies(long slice, List<NodeState> nodes) {
-    if (store.hasExpired(slice) || store.isLoading(slice)) {
-      return store.hasExpired(slice);
+    return store.hasExpired(slice) || (!store.isLoading(slice) && fetchOthersCopies(slice, nodes));
+  }
+
+  /** The same for a slice of which it is no holder, and so has nothing on disk to wait for. */
+  synchronized boolean fetchOthersCopies(long slice, List<NodeState> nodes) {
+    if (store.hasExpired(slice)) {
+      return true;
     }
     long now = around.monotonic().getAsLong();
     Hunt hunt = huntFor(slice, nodes, now);

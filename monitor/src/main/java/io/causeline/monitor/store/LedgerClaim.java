@@ -26,8 +26,8 @@ public final class LedgerClaim {
     this.monotonic = monotonic;
   }
 
-  boolean isMade() {
-    return wanted.getAsLong() > 0;
+  long wantedBytes() {
+    return wanted.getAsLong();
   }
 
   /** Call it often. Free bytes and the want both fall during a copy, so read the bytes first. */

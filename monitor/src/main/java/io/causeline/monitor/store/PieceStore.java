@@ -27,6 +27,9 @@ public final class PieceStore {
   /** The figure in which heartbeats have {@link #retentionMicros}, in seconds. */
   public static final String REACH_FIGURE = "logSeconds";
 
+  /** From this {@link #backlogPercent} on, monitors with more room fetch its backlog. */
+  static final int TIGHT_PERCENT = 50;
+
   private static final int SEGMENTS_LOADED_FIRST = 4;
 
   /** A partition vouches for less than it has taken, by up to this much. */
@@ -59,6 +62,9 @@ public final class PieceStore {
   private long checkedThen;
   private boolean losesGround;
   private volatile long retentionMicros;
+  private long archivedBytes;
+  private long backlogBytes;
+  private volatile int backlogPercent;
 
   /**
    * How large the store may be.
@@ -217,6 +223,21 @@ public final class PieceStore {
     return open == null ? 0 : open.borrowedBytes();
   }
 
+  /** What the archive has on the same disk. Call it on the thread of the upkeep. */
+  public void mayTakeFromArchive(long bytes) {
+    archivedBytes = bytes;
+  }
+
+  /** What it has of unchecked time. Call it on the thread of the upkeep. */
+  public long backlogBytes() {
+    return backlogBytes;
+  }
+
+  /** The part which that is of all the room that it could get. Any thread may ask. */
+  int backlogPercent() {
+    return backlogPercent;
+  }
+
   /** How long a piece that comes now will be kept, at the present rate. */
   public long retentionMicros() {
     return retentionMicros;
@@ -243,10 +264,12 @@ public final class PieceStore {
         segments = open;
       }
       loadNext(open);
+      long room = files.bytesForBacklog();
+      measureBacklog(open, room);
       unshelve(open);
       open.shelve(readers, checkedThrough);
       readers.forgetOld(now);
-      open.borrow(files.hasRoomToSpare());
+      open.borrow(room > 0);
       // Trimming comes first, since it is what frees a full disk.
       trim(open, neededFrom);
       open.flush();
@@ -256,6 +279,19 @@ public final class PieceStore {
       counters.warn(Counters.Count.DISK_ERRORS, "cannot keep recent batches on disk: " + e);
     }
     return loading != null;
+  }
+
+  private void measureBacklog(Segments open, long diskRoom) {
+    backlogBytes = open.bytesAfter(checkedThrough);
+    long most =
+        Math.min(
+            limits.diskBytes() + limits.archiveBytes(), open.bytes() + diskRoom + archivedBytes);
+    boolean hasDropped = firstKept > Slices.of(checkedThrough);
+    backlogPercent = hasDropped ? 100 : (int) Math.min(100, 100 * backlogBytes / Math.max(1, most));
+    if (backlogPercent >= TIGHT_PERCENT && open.bytes() > most - 2L * limits.segmentBytes()) {
+      // A rescuer can fetch only what is in the index.
+      noteReached(open.nextToGo());
+    }
   }
 
   private void loadNext(Segments from) {

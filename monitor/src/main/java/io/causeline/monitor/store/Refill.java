@@ -130,7 +130,7 @@ public final class Refill {
     presentIn = present;
   }
 
-  private static List<NodeState> nodesOf(long slice, View view) {
+  static List<NodeState> nodesOf(long slice, View view) {
     return view.roster().stream()
         .filter(node -> node.joinedAt() <= Slices.lastMicro(slice))
         .filter(node -> !NodeMarks.hasEnded(node) || node.since() + 1 >= Slices.firstMicro(slice))

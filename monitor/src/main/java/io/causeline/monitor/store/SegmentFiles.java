@@ -26,6 +26,9 @@ public interface SegmentFiles {
   /** Whether more segments would take no room from anything else that the monitor stores. */
   boolean hasRoomToSpare();
 
+  /** How much more a backlog could take of the disk now. The archive gives way well before. */
+  long bytesForBacklog();
+
   void write(long segment, int offset, ByteBuffer bytes) throws IOException;
 
   /** Fills {@code into}, or stops at the segment's end. */

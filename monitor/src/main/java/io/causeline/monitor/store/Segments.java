@@ -49,7 +49,7 @@ final class Segments {
   private static final int SEGMENTS_PER_INDEX = 8;
 
   /** How far before the present checking a takeover usually starts. */
-  private static final long REPLAYED_MICROS = Timing.PROMISE * 6 / 10;
+  static final long REPLAYED_MICROS = Timing.PROMISE * 6 / 10;
 
   /** Pieces that a takeover would replay may take the index to this many times its limit. */
   private static final int REPLAYED_FACTOR = 2;
@@ -318,7 +318,7 @@ final class Segments {
     return Math.max(0, Math.min(limits.archiveBytes(), totalBytes - limits.diskBytes()));
   }
 
-  /** On a disk that is nearly full, it keeps what it has borrowed, and takes no more. */
+  /** On a disk that has no more room, it keeps what it has borrowed, and takes no more. */
   synchronized void borrow(boolean diskHasRoom) {
     lentBytes =
         diskHasRoom || !isLoaded() ? limits.archiveBytes() : Math.min(lentBytes, borrowedBytes());
@@ -464,6 +464,23 @@ final class Segments {
   /** The latest time at which a piece of the oldest segment begins, or 0. */
   synchronized long oldest() {
     return all.isEmpty() ? 0 : all.firstEntry().getValue().newestSince;
+  }
+
+  /** About how much it has of the time after this. */
+  synchronized long bytesAfter(long time) {
+    long bytes = 0;
+    for (Segment segment : all.values()) {
+      if (segment.newestSince > time) {
+        long span = Math.max(1, Math.min(SPAN_MICROS, segment.newestSince - segment.begunAt));
+        bytes += segment.size * Math.min(span, segment.newestSince - time) / span;
+      }
+    }
+    return bytes;
+  }
+
+  /** The latest time at which a piece of the two oldest segments begins, or 0. */
+  synchronized long nextToGo() {
+    return all.values().stream().limit(2).mapToLong(it -> it.newestSince).max().orElse(0);
   }
 
   /** How near it is to the nearer of its limits, from 0 to about 1. */

@@ -79,6 +79,11 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   }
 
   @Override
+  public long bytesForBacklog() {
+    return full ? 0 : 1L << 40;
+  }
+
+  @Override
   public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
     requireRoom(false);
     byte[] content =

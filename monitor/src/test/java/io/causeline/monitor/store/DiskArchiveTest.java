@@ -46,44 +46,23 @@ class DiskArchiveTest {
   }
 
   @Test
-  void anArchiveThatIsNotOpenMakesWayForTheLedgerOnlyIfThatHelpsAndTheWantLasts()
-      throws IOException {
-    // It has no blocks, and is so large that others' use of this disk does not matter.
-    long size = 1L << 40;
-    Path volume = folder.resolve("f000000000000007-0.slices");
-    try (var file = new RandomAccessFile(volume.toFile(), "rw")) {
-      file.setLength(size);
-    }
-    long free = folder.toFile().getUsableSpace();
-
-    want(0, 60);
-    want(free + 2 * size, 60);
-    want(1, 1);
-    assertThat(volume).exists();
-
-    want(free + size / 2, 25);
-    want(1, 1);
-    want(free + size / 2, 20);
-    want(0, 2);
-    assertThat(volume).as("after two brief shortages").exists();
-    want(free + size / 2, 10);
-    assertThat(volume).doesNotExist();
+  void theLedgerIsOwedRoomOnlyIfItsWantLasts() {
+    assertThat(want(0, 60)).isZero();
+    assertThat(want(100, 25)).isZero();
+    assertThat(want(1, 1)).isZero();
+    assertThat(want(100, 20)).as("in a second brief shortage").isZero();
+    assertThat(want(0, 2)).isZero();
+    assertThat(want(100, 10)).as("after a pause between two tries").isEqualTo(60);
   }
 
   @Test
-  @ExpectedToFail(value = "closed-archives-drop-both-copies", withExceptions = AssertionError.class)
-  void twoThatAreNotOpenLeaveOneCopyBetweenThem(@TempDir Path other) throws IOException {
-    List<Path> copies =
-        Stream.of(folder, other).map(it -> it.resolve("f000000000000007-0.slices")).toList();
-    for (Path volume : copies) {
-      try (var file = new RandomAccessFile(volume.toFile(), "rw")) {
-        file.setLength(1L << 40);
-      }
+  void aFolderTellsItsLineage() throws IOException {
+    assertThat(DiskArchive.lineageIn(folder.resolve("absent"))).isZero();
+    try (var archive = new DiskArchive(folder, -7)) {
+      archive.append("0.slices", new byte[3], 3);
     }
-    want(folder.toFile().getUsableSpace() + (1L << 39), 60);
-    DiskArchive.trim(other, claim);
 
-    assertThat(copies).anyMatch(Files::exists);
+    assertThat(DiskArchive.lineageIn(folder)).isEqualTo(-7);
   }
 
   @Test
@@ -96,12 +75,15 @@ class DiskArchiveTest {
     assertThat(claim.owedBytes(40)).isEqualTo(60);
   }
 
-  private void want(long bytes, int seconds) throws IOException {
+  /** Returns the most that was owed meanwhile, with 40 bytes free. */
+  private long want(long bytes, int seconds) {
     wanted = bytes;
+    long owed = 0;
     for (int second = 0; second < seconds; second++) {
       micros += 1_000_000;
-      DiskArchive.trim(folder, claim);
+      owed = Math.max(owed, claim.owedBytes(40));
     }
+    return owed;
   }
 
   @Test

@@ -299,11 +299,12 @@ class PieceStoreTest {
     }
   }
 
-  @Test
-  void onlyUncheckedPiecesTakeTheArchivesRoom() {
+  @ParameterizedTest(name = "the disk is nearly full: {0}")
+  @ValueSource(booleans = {false, true})
+  void onlyUncheckedPiecesTakeTheArchivesRoom(boolean isShort) {
     var limits = new PieceStore.Limits(256, 512, 4096, 1_000, NOW, 1 << 16);
     SimDisk disk = new SimDisk();
-    disk.isShort = false;
+    disk.isShort = isShort;
     PieceStore store = overload(disk, limits);
     assertThat(IntStream.range(0, 400)).allMatch(number -> read(store, number) != null);
     assertThat(store.borrowedBytes()).isEqualTo(store.bytes() - limits.diskBytes()).isPositive();

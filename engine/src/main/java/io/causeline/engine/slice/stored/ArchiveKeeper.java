@@ -93,6 +93,7 @@ public final class ArchiveKeeper {
   private volatile long bytes;
   private volatile Archive.Turnover turnover = new Archive.Turnover(0, 0);
   private volatile long lentBytes;
+  private volatile long backlogBytes;
   private volatile long firstSlice;
   private volatile boolean hasItsShare;
   private volatile boolean isStopped;
@@ -134,9 +135,14 @@ public final class ArchiveKeeper {
     return bytes;
   }
 
-  /** Leaves so much of its size to the log's backlog. Any thread may call it. */
-  public void lend(long toLog) {
+  /**
+   * Leaves so much of its size to the log's backlog. Any thread may call it.
+   *
+   * @param backlog all that the log has of unchecked time
+   */
+  public void lend(long toLog, long backlog) {
     lentBytes = toLog;
+    backlogBytes = backlog;
   }
 
   /** Whether it has fetched the old slices that have too few copies. Any thread may ask. */
@@ -252,6 +258,11 @@ public final class ArchiveKeeper {
     }
   }
 
+  /** Whether it knows the cluster, without which its turns do nothing. Any thread may ask. */
+  public boolean hasStarted() {
+    return situation != null;
+  }
+
   /** Takes one turn, and returns whether another is due at once. One thread calls it. */
   public boolean tick() {
     Situation known = situation;
@@ -290,7 +301,7 @@ public final class ArchiveKeeper {
 
   /** Returns false if spare copies are left to wait. */
   private boolean storeSome(Opened open, int slices) throws IOException {
-    open.room.lend(lentBytes, config.archiveBytes);
+    open.room.lend(lentBytes, config.archiveBytes, backlogBytes);
     // Slices that find no room wait for it, as far as the queue holds them.
     for (boolean writes = true; open.room.make(now) && writes && slices > 0; slices--) {
       sendToBackups();

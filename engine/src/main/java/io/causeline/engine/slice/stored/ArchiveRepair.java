@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveRepair {
   private static final long SLICES_COUNTED_AT_ONCE = 2 * Timing.RETRY / Slices.MICROS;
 
+  /** With no ledger to say who is live, a monitor that has not answered for so long is not. */
+  private static final long ANSWER_AWAITED_MICROS = 3 * Timing.PROMISE;
+
   /** Each monitor may count all the others, so more of them count less often. */
   private static final long RECOUNT_MICROS_PER_MONITOR = Timing.RETRY / 5;
 
@@ -83,6 +86,7 @@ final class ArchiveRepair {
   private long countNumber;
 
   private boolean isCounting;
+  private long countBegunAt;
   private long now;
   private long nextAt;
 
@@ -153,6 +157,30 @@ final class ArchiveRepair {
     }
   }
 
+  /** In place of {@link #tick} in a {@link ClosedArchive}, which counts only when it must drop. */
+  void fetchOrdered(long time) {
+    now = time;
+    transfer.tick(now, false);
+  }
+
+  /** Begins to count the slices up to this one. */
+  void beginCountOfOldest(long through, Owners members) {
+    beginRound(members);
+    last = through;
+  }
+
+  /** Goes on with that count, among the members that answer. */
+  void countOldest(Owners members) {
+    if (isCounting && !stocks.isEmpty() && now - countBegunAt > ANSWER_AWAITED_MICROS) {
+      consulted.retainAll(stocks.keySet());
+    }
+    consulted.retainAll(members.live());
+    count(new TreeSet<>(consulted), members, false);
+    if (settledThrough == last) {
+      room.noteSettled();
+    }
+  }
+
   /** Whether a monitor has come or gone since it was last asked, or this archive has changed. */
   private boolean mayLackCopies(Owners owners) {
     everLive.addAll(owners.live());
@@ -203,6 +231,7 @@ final class ArchiveRepair {
     } else if (last > settledThrough && now >= nextAt) {
       if (!isCounting) {
         isCounting = true;
+        countBegunAt = now;
         countNumber = Math.max(countNumber + 1, now);
         stocks.clear();
       }
@@ -210,7 +239,7 @@ final class ArchiveRepair {
         if (!stocks.containsKey(monitor)) {
           ByteWriter out = Part.STOCK_WANTED.begin().varint(countNumber);
           out.varint(settledThrough + 1).varint(last).int8(monitor.equals(leaver) ? 1 : 0);
-          post.toSliceOwner(monitor, out.toArray());
+          post.toArchive(monitor, out.toArray());
         }
       }
       nextAt = now + Timing.RETRY / 2;
@@ -219,7 +248,7 @@ final class ArchiveRepair {
 
   /** Returns whether anything is lacking. */
   private boolean order(CopyCount count, Owners owners) {
-    if (wish == null && owners.awaitsCopies() && settledThrough < 0) {
+    if (wish == null && owners.awaitsCopies() && settledThrough < 0 && !room.owes()) {
       // Most of what seems to be lacking comes back, so the others push out nothing for it.
       count.orders.keySet().removeIf(monitor -> !owners.isSelf(monitor));
     }
@@ -228,7 +257,7 @@ final class ArchiveRepair {
           ByteWriter out = Part.ORDER.begin();
           slices.write(out);
           out.texts(count.sourcesOf(slices));
-          post.toSliceOwner(monitor, out.toArray());
+          post.toArchive(monitor, out.toArray());
         });
     return !count.orders.isEmpty() || count.leaverHasALastCopy();
   }
@@ -241,7 +270,7 @@ final class ArchiveRepair {
         if (in.int8() != 0) {
           departures.noteOwn(now);
         }
-        post.toSliceOwner(from, out.toArray());
+        post.toArchive(from, out.toArray());
       }
       case STOCK -> {
         if (isCounting && in.varint() == countNumber) {

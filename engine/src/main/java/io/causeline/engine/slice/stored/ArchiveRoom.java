@@ -15,7 +15,7 @@ final class ArchiveRoom {
   /** From then on the others fetch what only this archive has, and it stores nothing new. */
   private static final long HANDS_OVER_MICROS = Timing.PROMISE / 2;
 
-  /** No count ends while the cluster is down, and it may be down for want of that very room. */
+  /** The ledger waits no longer for a count that does not end, once nobody fetches any more. */
   private static final long LEDGER_WAITS_MICROS = 12 * Timing.PROMISE;
 
   /** An archive that has grown by this much in a shortage is itself what fills the disk. */
@@ -42,6 +42,8 @@ final class ArchiveRoom {
   private boolean owes;
   private long owesSince;
   private boolean othersHaveCopies;
+  private boolean wasFetchedFrom;
+  private long backlogBytes;
 
   private boolean fails;
   private long failedAt;
@@ -54,7 +56,7 @@ final class ArchiveRoom {
 
   /** Drops what has to go, and returns whether a new slice may be written. */
   boolean make(long now) throws IOException {
-    boolean madeWay = mayMakeWay(now) && archive.dropOwed();
+    boolean madeWay = mayMakeWay(now) && archive.dropOwed(Long.MAX_VALUE);
     ArchiveFiles.Room room = files.room();
     if (madeWay) {
       capacityAtDrop = archive.bytes() + room.spareBytes();
@@ -92,6 +94,33 @@ final class ArchiveRoom {
     return room.takesWrites() && !handsOver;
   }
 
+  /**
+   * In place of {@link #make} in a {@link ClosedArchive}, which drops only for the ledger.
+   *
+   * @param counted the last slice whose copies are being counted
+   * @return whether that count is over
+   */
+  boolean makeForLedger(long now, long counted) throws IOException {
+    isShort = files.room().spareBytes() <= 0;
+    if (mayMakeWay(now)) {
+      archive.dropOwed(counted);
+      othersHaveCopies = false;
+      owesSince = now;
+      return true;
+    }
+    return !owes;
+  }
+
+  /** Whether the ledger waits for room that this archive could make. */
+  boolean owes() {
+    return owes;
+  }
+
+  /** Another archive has fetched slices from this one. */
+  void noteFetch() {
+    wasFetchedFrom = true;
+  }
+
   /** Before the ledger gets its room, the others fetch what would have no copy left. */
   private boolean mayMakeWay(long now) {
     long owed = files.owedBytes();
@@ -104,6 +133,8 @@ final class ArchiveRoom {
       archive.endVolume();
       changes++;
     }
+    owesSince = wasFetchedFrom ? now : owesSince;
+    wasFetchedFrom = false;
     return owes && (othersHaveCopies || now - owesSince >= LEDGER_WAITS_MICROS);
   }
 
@@ -112,8 +143,13 @@ final class ArchiveRoom {
     othersHaveCopies = true;
   }
 
-  /** Drops the oldest slices until it leaves so much of its size free. */
-  void lend(long bytes, long size) throws IOException {
+  /**
+   * Drops the oldest slices until it leaves so much of its size free.
+   *
+   * @param backlog what the log has of unchecked time. On a short disk, as much goes at once
+   */
+  void lend(long bytes, long size, long backlog) throws IOException {
+    backlogBytes = backlog;
     for (boolean more = bytes > 0; more && archive.bytes() > size - bytes; ) {
       more = archive.dropOldest();
     }
@@ -121,7 +157,7 @@ final class ArchiveRoom {
 
   private boolean costsLittle(ArchiveFiles.Room room) {
     long left = archive.bytes() - Math.max(-room.spareBytes(), archive.oldestBytes());
-    return left >= bytesBeforeShortage / 4 * 3
+    return left + backlogBytes >= bytesBeforeShortage / 4 * 3
         || archive.bytes() > bytesBeforeShortage + GROWTH_BYTES_MAX;
   }
 

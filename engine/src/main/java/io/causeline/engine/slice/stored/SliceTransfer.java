@@ -91,7 +91,7 @@ final class SliceTransfer {
     sources.remove(source);
     ByteWriter out = Part.SLICES_WANTED.begin();
     wanted.write(out);
-    post.toSliceOwner(source, out.toArray());
+    post.toArchive(source, out.toArray());
     askedAt = now;
     nextAt = now + (late ? Timing.ARCHIVE_AWAITED : Timing.RETRY);
   }
@@ -109,12 +109,16 @@ final class SliceTransfer {
       }
     }
     WholeSlices reader = new WholeSlices();
+    int withNone = out.size();
     for (Stored slice : archive.newestOf(asked, BATCH_SLICES)) {
       if (out.size() < BATCH_BYTES) {
         writeStored(slice, reader, out);
       }
     }
-    post.toSliceOwner(to, out.toArray());
+    if (out.size() > withNone) {
+      room.noteFetch();
+    }
+    post.toArchive(to, out.toArray());
   }
 
   private void writeStored(Stored slice, WholeSlices reader, ByteWriter out) {

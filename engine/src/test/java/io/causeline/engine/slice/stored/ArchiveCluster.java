@@ -1,5 +1,8 @@
 package io.causeline.engine.slice.stored;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.engine.archive.SliceKeys;
@@ -41,7 +44,9 @@ final class ArchiveCluster implements Owners {
   final Map<String, Monitor> running = new TreeMap<>();
   final Set<String> members = new HashSet<>();
   long present = FIRST;
+  boolean expectsOneBack;
   long lagMicros;
+  private long closedMicros;
 
   /** The nodes of which new slices lack a piece. */
   IntList lacking = IntList.of();
@@ -108,6 +113,11 @@ final class ArchiveCluster implements Owners {
     final ArchiveKeeper old;
     int answers;
 
+    /** Not null while it has no ledger. */
+    @Nullable ClosedArchive closed;
+
+    final Queue<Map.Entry<String, ByteReader>> forClosed = new ArrayDeque<>();
+
     Monitor(String name, Disk disk) {
       this.name = name;
       this.disk = disk;
@@ -121,6 +131,8 @@ final class ArchiveCluster implements Owners {
         ByteReader in = new ByteReader(message);
         if (in.oneOf(Messages.Part.values()) == Messages.Part.FOR_ARCHIVE) {
           to.old.store(Unstored.read(in), List.of());
+        } else if (to.closed != null) {
+          to.forClosed.add(Map.entry(name, in));
         } else {
           to.old.repair(name, in);
         }
@@ -147,6 +159,31 @@ final class ArchiveCluster implements Owners {
     running.put("m" + number, new Monitor("m" + number, disk));
   }
 
+  /** Restarts a monitor, which then finds no ledger. */
+  void close(int number) throws IOException {
+    start(number, get(number).disk);
+    get(number).closed = new ClosedArchive(config, get(number).disk, get(number));
+  }
+
+  /** No new slice comes meanwhile. */
+  void passWithClosedArchives(int seconds) throws IOException {
+    for (int turn = 0; turn < 10 * seconds; turn++) {
+      closedMicros += Slices.MICROS;
+      for (Monitor monitor : running.values()) {
+        ClosedArchive closed = monitor.closed;
+        if (closed == null) {
+          monitor.old.advance(situationAt(Slices.lastMicro(present) + closedMicros), Long.MAX_VALUE, new Letters());
+          monitor.old.tick();
+          continue;
+        }
+        closed.tick(closedMicros, members.stream().sorted().toList());
+        for (var mail = monitor.forClosed.poll(); mail != null; mail = monitor.forClosed.poll()) {
+          closed.take(mail.getKey(), mail.getValue());
+        }
+      }
+    }
+  }
+
   Monitor get(int number) {
     return Objects.requireNonNull(running.get("m" + number));
   }
@@ -169,10 +206,8 @@ final class ArchiveCluster implements Owners {
     }
   }
 
-  private void passSlice() {
-    long now = Slices.lastMicro(present);
-    var situation =
-        new Situation(
+  private Situation situationAt(long now) {
+    return new Situation(
             now,
             now,
             // An archive asks only whether there is any node.
@@ -188,6 +223,10 @@ final class ArchiveCluster implements Owners {
             Set.of(),
             Map.of(),
             this);
+  }
+
+  private void passSlice() {
+    Situation situation = situationAt(Slices.lastMicro(present));
     running.values().forEach(it -> it.old.advance(situation, Long.MAX_VALUE, new Letters()));
     List<Monitor> holders = holders(present).stream().map(running::get).toList();
     holders.stream()
@@ -253,6 +292,11 @@ final class ArchiveCluster implements Owners {
   @Override
   public boolean keepsCopies(String monitor) {
     return members.contains(monitor);
+  }
+
+  @Override
+  public boolean awaitsCopies() {
+    return expectsOneBack;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.causeline.engine.slice.stored;
 
+import io.causeline.engine.archive.Archive;
+import java.util.stream.LongStream;
+import java.util.ArrayList;
 import static io.causeline.engine.slice.stored.ArchiveCluster.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,12 +53,12 @@ class ArchiveCopiesTest {
   void anArchiveLeavesTheRoomThatItLendsAndThenGrowsBack() {
     var cluster = new ArchiveCluster(3, 3, SMALL);
     cluster.pass(80);
-    cluster.get(0).old.lend(SMALL / 2);
+    cluster.get(0).old.lend(SMALL / 2, 0);
     cluster.pass(10);
     assertThat(cluster.get(0).disk.bytes()).isBetween(SMALL / 4, SMALL * 55 / 100);
     assertThat(cluster.copies(cluster.present - 150, cluster.present - 1)).containsOnly(3);
 
-    cluster.get(0).old.lend(0);
+    cluster.get(0).old.lend(0, 0);
     cluster.pass(60);
     assertThat(cluster.get(0).disk.bytes()).isGreaterThan(SMALL * 3 / 4);
   }
@@ -160,10 +163,75 @@ class ArchiveCopiesTest {
     assertThat(cluster.copies(FIRST, cluster.present - 1)).containsOnly(3);
   }
 
+  @ParameterizedTest(name = "{0} copies; {1} lack room, {2} have no ledger, {3} are down")
+  @CsvSource({"2,2,2,0", "2,2,5,0", "2,2,5,1", "1,1,5,0", "2,4,5,0", "3,3,3,0"})
+  void archivesWithNoLedgerFirstHandOverWhatOnlyTheyHave(
+      int copies, int lacking, int closed, int down) throws IOException {
+    var cluster = new ArchiveCluster(5, copies, ROOMY);
+    cluster.pass(110);
+    List<Disk> disks = cluster.running.values().stream().map(it -> it.disk).toList();
+    disks.subList(0, lacking).forEach(it -> it.ledgerWants = it.capacity - it.bytes() / 2);
+    for (int monitor = 0; monitor < closed; monitor++) {
+      cluster.close(monitor);
+    }
+    IntStream.range(5 - down, 5).forEach(monitor -> cluster.running.remove("m" + monitor));
+
+    cluster.passWithClosedArchives(60);
+
+    assertThat(disks).allMatch(disk -> disk.owedBytes() <= 0);
+    assertThat(copiesOnDisks(cluster, disks)).doesNotContain(0);
+  }
+
+  @ParameterizedTest(name = "its whole archive would be enough: {0}")
+  @ValueSource(booleans = {true, false})
+  void withNobodyToTakeItsCopiesAClosedArchiveMakesWayOnlyIfThatHelps(boolean helps)
+      throws IOException {
+    var cluster = new ArchiveCluster(2, 1, ROOMY);
+    cluster.pass(110);
+    Disk disk = cluster.get(0).disk;
+    long before = disk.bytes();
+    disk.ledgerWants = helps ? disk.capacity - before / 2 : disk.capacity + 1;
+    cluster.get(1).disk.capacity = 0;
+    cluster.close(0);
+    cluster.close(1);
+
+    cluster.passWithClosedArchives(5);
+
+    assertThat(disk.owedBytes() <= 0).isEqualTo(helps);
+    assertThat(disk.bytes() == before).isEqualTo(!helps);
+  }
+
+  /** Without a turn in which a lacking copy could be made. */
+  private static List<Integer> copiesOnDisks(ArchiveCluster cluster, List<Disk> disks)
+      throws IOException {
+    List<Holdings> all = new ArrayList<>();
+    for (Disk disk : disks) {
+      all.add(new Archive(disk, ROOMY, ROOMY).soundHoldings(FIRST, cluster.present));
+    }
+    return LongStream.range(FIRST, cluster.present)
+        .mapToObj(slice -> (int) all.stream().filter(it -> it.hasAny(slice, slice)).count())
+        .toList();
+  }
+
   @Test
-  void twoArchivesThatMakeWayAtOnceFirstHandOverWhatOnlyTheyHave() {
+  void onAShortDiskAnArchiveMakesWayForABacklogAtOnce() {
+    var cluster = new ArchiveCluster(3, 3, SMALL);
+    cluster.pass(80);
+    Disk disk = cluster.get(0).disk;
+    long backlog = disk.bytes() / 2;
+    disk.capacity = disk.bytes() - backlog;
+    cluster.get(0).old.lend(0, backlog);
+    cluster.pass(1);
+
+    assertThat(disk.bytes()).isBetween(disk.capacity / 2, disk.capacity);
+  }
+
+  @ParameterizedTest(name = "another is down: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoArchivesThatMakeWayAtOnceFirstHandOverWhatOnlyTheyHave(boolean oneIsDown) {
     var cluster = new ArchiveCluster(4, 2, ROOMY);
     cluster.pass(110);
+    cluster.expectsOneBack = oneIsDown;
     for (int monitor = 0; monitor < 2; monitor++) {
       Disk disk = cluster.get(monitor).disk;
       disk.ledgerWants = disk.capacity - disk.bytes() / 2;
