@@ -164,7 +164,7 @@ class AuditTest {
       throws Exception {
     try (TestMonitor first = new TestMonitor(other, List.of())) {
       var expires = Instant.now().plusSeconds(3600);
-      first.ledger().revokeOnceReady(List.of(new Revocation("3f2a", "causeline-reader", expires)));
+      first.ledger().revokeOnceReady(Author.MONITORS, List.of(new Revocation("3f2a", "causeline-reader", expires)));
       assertThat(first.ledger().isRevoked("3f2a")).isTrue();
     }
     try (TestMonitor again = new TestMonitor(other)) {
@@ -173,6 +173,10 @@ class AuditTest {
         Thread.sleep(20);
       }
       assertThat(again.ledger().view().storage().revoked()).containsExactly("3f2a");
+      while (again.ledger().archive().audit(null, Long.MAX_VALUE, 9).stream()
+          .noneMatch(it -> it.detail().equals("causeline-reader (3f2a)"))) {
+        Thread.sleep(20);
+      }
     }
   }
 

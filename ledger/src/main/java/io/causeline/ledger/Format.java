@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * entry does something else than before, or two releases would store different things for one log.
  */
 public final class Format {
-  public static final int CURRENT = 14;
+  public static final int CURRENT = 15;
 
   /** Data from a later release, which this one could only misread. */
   public static final class TooNew extends RuntimeException {

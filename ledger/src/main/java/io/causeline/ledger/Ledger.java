@@ -123,7 +123,7 @@ public interface Ledger extends Changes, AutoCloseable {
   void note(Author author, String action, String detail);
 
   /** Stores these likewise. This monitor refuses them at once. */
-  void revokeOnceReady(List<Revocation> certificates);
+  void revokeOnceReady(Author author, List<Revocation> certificates);
 
   /** Whether this monitor is to refuse the certificate with this serial number. */
   boolean isRevoked(String serial);

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.Stamp;
 import io.causeline.report.Outage;
 
 /**
@@ -16,6 +17,15 @@ public record Lineage(long generation, long lostThrough, long lostFrom, int last
 
   /** How many node ids and rule numbers a lost part of the log is taken to have used. */
   public static final int LOST_IDS = 10_000;
+
+  /**
+   * How many further ids a recovery leaves out. The same backup may be restored again, and reports'
+   * ids rest on those of nodes. A generation follows the wall clock, so this moves on by ten ids a
+   * second, within a sixteenth of those that are left.
+   */
+  public static int idsSkippedBy(long generation, int lastNode) {
+    return (int) (generation / 100 % Math.max(1, (Stamp.NODE_MAX - lastNode) / 16));
+  }
 
   /** Whether a node of the lost time may have this id, and its records may still be checked. */
   public boolean mayTakeBack(int node, long now) {

@@ -14,6 +14,9 @@ public record StoredWebhook(String id, String url, @Nullable String set) {
   /** After a cursor, it names the list of what the receiver has failed on through its own fault. */
   public static final String FAILED = "-failed";
 
+  /** After a cursor, it names the one for gaps. */
+  public static final String GAPS = "-gaps";
+
   /** After a cursor, it names one that stayed behind such items, before format 12. */
   public static final String ASIDE = "-aside";
 

@@ -1,5 +1,6 @@
 package io.causeline.api.server;
 
+import io.causeline.ledger.MissedNews;
 import io.causeline.api.Backend;
 import io.causeline.api.PageAddress;
 import io.causeline.api.Status;
@@ -73,7 +74,7 @@ final class Metrics {
       metrics.counter(
           "webhook_given_up",
           "Reports and gaps refused for good, or deleted first",
-          (double) webhooks.givenUp(),
+          (double) MissedNews.total(view),
           Labels.EMPTY);
     }
     metrics.gauge(

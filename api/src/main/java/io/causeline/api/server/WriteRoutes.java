@@ -117,7 +117,7 @@ final class WriteRoutes {
     List<String> lost = request.lost();
     AuditRoutes.requireRevocable(http, request.revoked());
     // They come first, so that the cluster never serves without them.
-    ledger.revokeOnceReady(request.revoked());
+    ledger.revokeOnceReady(author, request.revoked());
     answer(http, ledger.recoverWithout(lost, outage));
     ledger.note(
         author, "monitors recover", lost.isEmpty() ? "" : "without " + String.join(", ", lost));

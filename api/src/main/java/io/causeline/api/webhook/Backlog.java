@@ -1,5 +1,6 @@
 package io.causeline.api.webhook;
 
+import io.causeline.ledger.MissedNews;
 import io.causeline.api.Change;
 import io.causeline.api.Feed;
 import io.causeline.api.Page;
@@ -39,15 +40,14 @@ final class Backlog {
   /** With these a call stays under 1 MB, which is a common limit. */
   static final int GAPS_PER_CALL = 400;
 
-  private static final String GAPS = "-gaps";
+  private static final String GAPS = StoredWebhook.GAPS;
 
   /** Only a ledger that has had an earlier format has these two. */
   private static final String ASIDE = StoredWebhook.ASIDE;
 
   private static final String GAPS_ASIDE = GAPS + ASIDE;
 
-  /** Not a position but a count, which the ledger keeps as it keeps the cursors. */
-  private static final String GIVEN_UP = "-given-up";
+  private static final String GIVEN_UP = MissedNews.GIVEN_UP;
 
   private final Ledger ledger;
 
@@ -89,14 +89,6 @@ final class Backlog {
             cursors.getOrDefault(gapCursor, read),
             cursors.getOrDefault(cursor + GAPS_ASIDE, Long.MAX_VALUE));
     givenUp = cursors.getOrDefault(cursor + GIVEN_UP, 0L);
-  }
-
-  /** How many things the receiver with this cursor has blamed, or were deleted first. */
-  static long missed(Ledger ledger, String cursor) {
-    View view = ledger.view();
-    return view.storage().missedBy(cursor).reports()
-        + view.storage().missedBy(cursor + GAPS).gaps()
-        + view.cursors().getOrDefault(cursor + GIVEN_UP, 0L);
   }
 
   /** A position up to which the receiver with this cursor has had each gap that opened. */

@@ -45,7 +45,6 @@ final class Webhook implements Runnable {
   private final Backend backend;
   private final PageAddress page;
   private final LongSupplier nanos;
-  private final AtomicLong missed = new AtomicLong();
   private volatile boolean failing;
 
   private @Nullable Backlog backlog;
@@ -91,12 +90,6 @@ final class Webhook implements Runnable {
 
   boolean isFailing() {
     return failing || hasFailed;
-  }
-
-  long givenUp() {
-    // The ledger forgets its count when the webhook is removed.
-    long stored = Backlog.missed(backend.ledger(), receiver.cursor());
-    return missed.accumulateAndGet(stored, Math::max);
   }
 
   @Override

@@ -36,9 +36,6 @@ public final class Webhooks implements AutoCloseable {
   private final Map<StoredWebhook, Running> added = new HashMap<>();
   private final ScheduledExecutorService follower = Executors.newSingleThreadScheduledExecutor();
 
-  /** Prometheus would take a count that falls for one that began again. */
-  private long givenUpByRemoved;
-
   public Webhooks(List<URI> receivers, Backend backend, PageAddress page) {
     this.page = page;
     this.backend = backend;
@@ -67,10 +64,6 @@ public final class Webhooks implements AutoCloseable {
     for (var each : Map.copyOf(added).entrySet()) {
       if (!wanted.contains(each.getKey())) {
         each.getValue().stop();
-        Webhook old = each.getValue().webhook();
-        // If only its #values has changed, its successor goes on with the ledger's count.
-        boolean goesOn = wanted.stream().anyMatch(it -> it.id().equals(each.getKey().id()));
-        givenUpByRemoved += goesOn ? 0 : old.givenUp();
         running.remove(added.remove(each.getKey()));
       }
     }
@@ -104,10 +97,6 @@ public final class Webhooks implements AutoCloseable {
 
   public synchronized long failing() {
     return running.stream().filter(it -> it.webhook().isFailing()).count();
-  }
-
-  public synchronized long givenUp() {
-    return givenUpByRemoved + running.stream().mapToLong(it -> it.webhook().givenUp()).sum();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.causeline.api.webhook;
 
+import io.causeline.ledger.MissedNews;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -130,24 +131,22 @@ class AddedWebhooksTest {
 
     ledger.deleteReports(List.of(Samples.id(1), Samples.id(2), Samples.id(3))).join();
 
-    assertThat(Backlog.missed(ledger, webhook.cursor())).isEqualTo(1);
+    assertThat(MissedNews.total(ledger.view())).isEqualTo(1);
   }
 
   @Test
-  void askingForValuesCountsNoMissAgain() {
+  void neitherAskingForValuesNorARemovalChangesTheCountOfMisses() {
     var webhook = new StoredWebhook("a1", url, null);
     ledger.addWebhook(webhook).join();
     ledger.advanceCursor(webhook.cursor(), 0).join();
     monitor.store(Samples.reports(1, 1, "paid"));
     ledger.deleteReports(List.of(Samples.id(1))).join();
 
-    try (var webhooks = new Webhooks(List.of(), monitor, new PageAddress(monitor, false))) {
-      webhooks.followLedger();
-      ledger.addWebhook(new StoredWebhook("a1", url + "#values", null)).join();
-      webhooks.followLedger();
+    ledger.addWebhook(new StoredWebhook("a1", url + "#values", null)).join();
+    assertThat(MissedNews.total(ledger.view())).isEqualTo(1);
 
-      assertThat(webhooks.givenUp()).isEqualTo(1);
-    }
+    ledger.removeWebhook("a1").join();
+    assertThat(MissedNews.total(ledger.view())).as("in the ledger, for a restart").isEqualTo(1);
   }
 
   @Test

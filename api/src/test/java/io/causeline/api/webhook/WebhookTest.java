@@ -1,5 +1,6 @@
 package io.causeline.api.webhook;
 
+import io.causeline.ledger.MissedNews;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -246,9 +247,9 @@ class WebhookTest {
 
     assertThat(ids()).hasSize(7).doesNotContain(Samples.id(first + 3));
     assertThat(taken).filteredOn(it -> it.text().contains("refused a report")).hasSize(1);
-    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(givenUp()).isEqualTo(1);
     assertThat(webhook.isFailing()).isFalse();
-    assertThat(newLeader("").givenUp()).isEqualTo(1);
+    assertThat(givenUp()).isEqualTo(1);
   }
 
   @ParameterizedTest(name = "{0} statuses in turn")
@@ -263,7 +264,7 @@ class WebhookTest {
     run(150);
 
     assertThat(ids()).hasSize(3);
-    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(givenUp()).isEqualTo(1);
   }
 
   @Test
@@ -305,7 +306,7 @@ class WebhookTest {
     run(60);
 
     assertThat(ids()).contains(Samples.id(first + 3));
-    assertThat(webhook.givenUp()).isZero();
+    assertThat(givenUp()).isZero();
     assertThat(webhook.isFailing()).isFalse();
     assertThat(monitor.ledger().view().cursors())
         .containsEntry(receiver("").cursor(), monitor.ledger().view().sequence());
@@ -399,7 +400,7 @@ class WebhookTest {
     run(120);
 
     assertThat(ids()).hasSize(3);
-    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(givenUp()).isEqualTo(1);
     assertThat(webhook.isFailing()).isFalse();
   }
 
@@ -490,7 +491,7 @@ class WebhookTest {
     run(120);
 
     assertThat(bodies).isEmpty();
-    assertThat(webhook.givenUp()).isEqualTo(1);
+    assertThat(givenUp()).isEqualTo(1);
     assertThat(webhook.isFailing()).isFalse();
   }
 
@@ -509,7 +510,7 @@ class WebhookTest {
     run(60);
 
     assertThat(ids().stream().distinct()).hasSize(isTakenFirst ? 4 : 3);
-    assertThat(webhook.givenUp()).isEqualTo(isTakenFirst ? 0 : 1);
+    assertThat(givenUp()).isEqualTo(isTakenFirst ? 0 : 1);
   }
 
   @Test
@@ -523,7 +524,7 @@ class WebhookTest {
     run(120);
 
     assertThat(ids()).hasSize(300).doesNotHaveDuplicates();
-    assertThat(webhook.givenUp()).isZero();
+    assertThat(givenUp()).isZero();
   }
 
   @Test
@@ -535,8 +536,7 @@ class WebhookTest {
     run(1);
     monitor.ledger().deleteReports(List.of(Samples.id(77_001), Samples.id(77_002))).join();
 
-    assertThat(webhook.givenUp()).isEqualTo(1);
-    assertThat(newLeader("").givenUp()).isEqualTo(1);
+    assertThat(givenUp()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -551,7 +551,7 @@ class WebhookTest {
     status = body -> 204;
     run(60);
     assertThat(ids()).hasSize(8);
-    assertThat(webhook.givenUp()).isZero();
+    assertThat(givenUp()).isZero();
   }
 
   @Test
@@ -661,6 +661,12 @@ class WebhookTest {
 
   private Webhook newLeader(String fragment) {
     return new Webhook(receiver(fragment), monitor, new PageAddress(monitor, false), () -> nanos);
+  }
+
+  /** The tests share one ledger, and each has a receiver of its own. */
+  private long givenUp() {
+    View view = monitor.ledger().view();
+    return MissedNews.of(receiver("").cursor(), view.cursors(), view.storage().missed());
   }
 
   private void run(int seconds) {

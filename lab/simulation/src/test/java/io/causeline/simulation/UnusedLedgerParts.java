@@ -165,7 +165,7 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public void revokeOnceReady(List<Revocation> certificates) {
+  public void revokeOnceReady(Author author, List<Revocation> certificates) {
     throw new UnsupportedOperationException();
   }
 

@@ -58,6 +58,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
   @JsonSubTypes.Type(Command.Reports.class),
+  @JsonSubTypes.Type(Command.Returned.class),
   @JsonSubTypes.Type(Command.Violated.class),
   @JsonSubTypes.Type(Command.Suspect.class),
   @JsonSubTypes.Type(Command.Retain.class),
@@ -93,6 +94,9 @@ public sealed interface Command {
   record Submit(Findings findings) implements Command {}
 
   record Reports(List<PackedReport> reports) implements Command {}
+
+  /** Reports that a recovery had given up, each as it was acknowledged then. */
+  record Returned(List<Layout.StoredReport> reports) implements Command {}
 
   /** It goes ahead of these triggers' reports, so that none is stored and left uncounted. */
   record Violated(List<ViolatedTrigger> triggers) implements Command {

@@ -174,6 +174,11 @@ public final class OldEntries {
     return entryFormat >= 14 ? entryFormat : 0;
   }
 
+  /** Whether what a removed webhook has missed stays in the total. */
+  public static boolean countsRemovedWebhooks(int entryFormat) {
+    return entryFormat >= 15;
+  }
+
   /** Whether a hash key is retired for good, and can be so as rules are switched on one by one. */
   public static boolean retiresHashKeys(int entryFormat) {
     return entryFormat >= 14;

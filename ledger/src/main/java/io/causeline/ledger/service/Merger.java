@@ -1,5 +1,6 @@
 package io.causeline.ledger.service;
 
+import java.util.function.Supplier;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
@@ -117,7 +118,7 @@ final class Merger {
   }
 
   private void merge(Path copy, SetCompiler compiler) throws IOException, RocksDBException {
-    var findings = new ReturningFindings(this::store);
+    var findings = new ReturningFindings(it -> store(() -> door.store(it)), it -> store(() -> door.write(it)));
     if (Files.isDirectory(copy)) {
       Unmerged parting = Unmerged.read(copy);
       try (Store store = Store.ofCopy(copy)) {
@@ -214,11 +215,11 @@ final class Merger {
   }
 
   /** A gap in their place would lose them for good, so they wait for room. */
-  private void store(Findings findings) {
+  private void store(Supplier<CompletableFuture<?>> write) {
     if (ledger.view().storage().fullSince() != 0) {
       throw new UnavailableException("the monitors' disks are too full to store reports");
     }
-    await(door.store(findings));
+    await(write.get());
   }
 
   private Basis basis() {

@@ -280,9 +280,13 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public void revokeOnceReady(List<Revocation> certificates) {
+  public void revokeOnceReady(Author author, List<Revocation> certificates) {
+    List<Revocation> news = certificates.stream().filter(it -> !isRevoked(it.serial())).toList();
     if (!certificates.isEmpty()) {
       notes.add(new Command.Revoke(certificates));
+    }
+    if (!news.isEmpty()) {
+      note(author.noting("handed in with a recovery"), "revoke", Store.namesOf(news));
     }
   }
 

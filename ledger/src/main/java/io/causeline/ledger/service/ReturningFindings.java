@@ -1,5 +1,9 @@
 package io.causeline.ledger.service;
 
+import io.causeline.ledger.raft.Outbox;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.store.Store;
 import io.causeline.report.Findings;
@@ -13,18 +17,28 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Hands in given-up reports and gaps, some at a time. They merge by their ids. */
+/**
+ * Hands in given-up reports and gaps, a bounded number of bytes at a time. They merge by their ids.
+ */
 final class ReturningFindings {
-  private static final int AT_ONCE = 1_000;
+  /** So many unpacked events, links and keys take some megabytes of heap. */
+  private static final int PARTS_AT_ONCE = 20_000;
+
+  private static final int ITEMS_AT_ONCE = 1_000;
   private static final int GAPS_READ_AT_ONCE = 100;
   private static final String MERGED = "merged-";
 
   private final Consumer<Findings> cluster;
+  private final Consumer<Command> ledger;
+  private final List<Layout.StoredReport> stored = new ArrayList<>();
   private final List<Report> reports = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
+  private long storedBytes;
+  private long parts;
 
-  /** The consumer returns once the findings are acknowledged. */
-  ReturningFindings(Consumer<Findings> cluster) {
+  /** Each consumer returns once what it is given is acknowledged. */
+  ReturningFindings(Consumer<Findings> cluster, Consumer<Command> ledger) {
+    this.ledger = ledger;
     this.cluster = cluster;
   }
 
@@ -44,17 +58,37 @@ final class ReturningFindings {
     }
   }
 
+  /** It stays packed, unless it has grown too large for a command, and must be shortened. */
+  private void add(Layout.StoredReport report) {
+    int bytes = Codec.write(report).length;
+    if (bytes >= Outbox.COMMAND_BYTES_MAX - Outbox.BATCH_BYTES) {
+      add(report.whole());
+      return;
+    }
+    stored.add(report);
+    storedBytes += bytes;
+    flushIfFull();
+  }
+
   void add(Report report) {
     reports.add(report);
+    parts += report.events().size() + report.links().size();
     flushIfFull();
   }
 
   void add(Gap gap) {
     gaps.add(gap);
+    parts += gap.keys() == null ? 0 : gap.keys().size();
     flushIfFull();
   }
 
   void flush() {
+    if (!stored.isEmpty()) {
+      ledger.accept(new Command.Returned(List.copyOf(stored)));
+      stored.clear();
+      storedBytes = 0;
+    }
+    parts = 0;
     if (!reports.isEmpty() || !gaps.isEmpty()) {
       cluster.accept(
           new Findings(List.copyOf(reports), List.copyOf(gaps), List.of(), Map.of(), Map.of()));
@@ -64,7 +98,8 @@ final class ReturningFindings {
   }
 
   private void flushIfFull() {
-    if (reports.size() + gaps.size() >= AT_ONCE) {
+    if (stored.size() + reports.size() + gaps.size() >= ITEMS_AT_ONCE
+|| parts >= PARTS_AT_ONCE || storedBytes >= Outbox.BATCH_BYTES / 2) {
       flush();
     }
   }

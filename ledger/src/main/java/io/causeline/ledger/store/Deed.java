@@ -117,8 +117,7 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
       return new Deed(
           GIVEN_UP, null, (wish.applies() ? "apply " : "discard ") + listed(wish.ids()));
     } else if (command instanceof Command.Revoke revoke) {
-      return new Deed(
-          "revoke", null, listed(revoke.certificates().stream().map(Deed::name).toList()));
+      return new Deed("revoke", null, namesOf(revoke.certificates()));
     }
     return new Deed(command.getClass().getSimpleName(), null, subject);
   }
@@ -139,6 +138,10 @@ record Deed(String action, @Nullable String set, String detail, List<String> rea
 
   private static String switched(boolean on) {
     return on ? "on" : "off";
+  }
+
+  static String namesOf(List<Revocation> certificates) {
+    return listed(certificates.stream().map(Deed::name).toList());
   }
 
   private static String name(Revocation certificate) {

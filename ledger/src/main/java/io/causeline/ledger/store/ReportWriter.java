@@ -51,26 +51,46 @@ final class ReportWriter {
     }
   }
 
+  /** One that is new here keeps its time and its triage, since its marks may not have come back. */
+  void takeBack(StoredReport given) {
+    add(given.asPacked(), given);
+  }
+
   void add(PackedReport report) {
+    add(report, null);
+  }
+
+  private void add(PackedReport report, @Nullable StoredReport before) {
     StoredReport old = writing.get(Layout.report(report.id()), StoredReport.class);
     if (old == null && deleted.has(report)) {
       returns.grow(report);
     } else if (old == null && deleted.mayHave(report)) {
       gaps.add(SubstituteGaps.forPossiblyDeleted(report.unpack()));
     } else if (old == null) {
-      addNew(report);
+      addNew(report, before);
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
       furtherKeys.add(old.asPacked(), report);
       Report known = old.whole();
       Report stated = report.unpack();
-      Report grown = known.grownWhileStored(stated);
+      // What was found again after a recovery may rest on one node's spool alone.
+      boolean takesItsPlace =
+          before != null
+              && before.acknowledgedMicros() < old.acknowledgedMicros()
+              && (stated.complete() || !known.complete());
+      Report grown =
+          takesItsPlace
+              ? stated.acknowledged(known.acknowledgedAt()).grownWhileStored(known)
+              : known.grownWhileStored(stated);
       if (!grown.equals(known)) {
         // A match that turns up late shows which bug this is.
         PackedReport packed =
             grown.acknowledged(null).equals(stated) ? report : PackedReport.of(grown);
         Triage next = old.triage();
-        if (!packed.group().equals(old.group())) {
+        boolean moves = !packed.group().equals(old.group());
+        if (moves || takesItsPlace) {
           Layout.indexKeys(old).forEach(writing::delete);
+        }
+        if (moves) {
           StoredGroup left = groupOf(old);
           leaveGroup(old);
           next = triage.onMoving(old, left, joinGroup(packed), packed);
@@ -80,15 +100,18 @@ final class ReportWriter {
     }
   }
 
-  private void addNew(PackedReport report) {
+  private void addNew(PackedReport report, @Nullable StoredReport before) {
     boolean wasSuspect =
         OldEntries.keepsAlertsThroughEdits(head.entryFormat)
             && writing.has(Layout.gapsOf(report.id()));
     StoredGroup group = joinGroup(report);
-    Triage first = wasSuspect ? triage.onProving(group, report) : triage.onJoining(group, report);
+    Triage first =
+        before != null && before.triage() != Triage.WAITING
+            ? before.triage()
+            : wasSuspect ? triage.onProving(group, report) : triage.onJoining(group, report);
     head.reports++;
     CountWriter.addReport(report, Triage.isQuiet(first), head);
-    store(report, head.time, first);
+    store(report, before == null ? head.time : before.acknowledgedMicros(), first);
     if (wasSuspect && Triage.isQuiet(first)) {
       gaps.confirmQuietly(report);
     } else {

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.MissedNews;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Codec;
@@ -184,6 +185,8 @@ public final class State {
       FindingsWriter.add(only(List.of(), gone.closed()), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
       new ReportWriter(rules, head, writing, gaps).addAll(found.reports());
+    } else if (command instanceof Command.Returned back) {
+      back.reports().forEach(new ReportWriter(rules, head, writing, gaps)::takeBack);
     } else if (command instanceof Command.Violated violated) {
       ViolatedMarks.add(violated.triggers(), rules, head, writing);
     } else if (command instanceof Command.Suspect suspect) {
@@ -333,6 +336,11 @@ public final class State {
         for (String list : List.of(old.cursor(), old.cursor() + StoredWebhook.FAILED)) {
           String refused = Layout.refusedBy(list);
           writing.keysUnder(refused).forEach(change -> writing.delete(refused + change));
+        }
+        if (OldEntries.countsRemovedWebhooks(head.entryFormat)) {
+          long before = head.cursors.getOrDefault(MissedNews.OF_REMOVED, 0L);
+          head.advance(
+              MissedNews.OF_REMOVED, before + MissedNews.of(old.cursor(), head.cursors, head.missed));
         }
       }
     }

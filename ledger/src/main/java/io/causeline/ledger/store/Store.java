@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
@@ -140,6 +141,7 @@ public final class Store implements AutoCloseable {
     }
     if (proposal.lossy()) {
       UnheardTime.beginLineage(head, proposal.generation(), lastNode);
+      head.lastNode += Lineage.idsSkippedBy(proposal.generation(), head.lastNode);
     }
     head.committedAtStart = committedAtOpening;
     head.applied = new Position(proposal.generation(), 0, -1);
@@ -162,8 +164,8 @@ public final class Store implements AutoCloseable {
     return database.read(reading -> new GivenUpReader(reading, state, committed).find(cluster));
   }
 
-  /** Gives each report that has changed since, as its monitor found it. */
-  public void reportsAfter(long sequence, Consumer<Report> consumer) {
+  /** Gives each report that has changed since, as it is stored. */
+  public void reportsAfter(long sequence, Consumer<Layout.StoredReport> consumer) {
     database.read(
         reading -> {
           reading.ascend(
@@ -173,7 +175,7 @@ public final class Store implements AutoCloseable {
                 var stored =
                     reading.get(
                         Layout.report(Codec.read(id, String.class)), Layout.StoredReport.class);
-                consumer.accept(Objects.requireNonNull(stored).asPacked().unpack());
+                consumer.accept(Objects.requireNonNull(stored));
                 return true;
               });
           return reading;
@@ -318,5 +320,10 @@ public final class Store implements AutoCloseable {
     writing.put(Layout.HEAD, state.head);
     writing.commit();
     deletionsCommitted = state.deletions;
+  }
+
+  /** As the record of changes lists them. */
+  public static String namesOf(List<Revocation> certificates) {
+    return Deed.namesOf(certificates);
   }
 }

@@ -136,7 +136,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-14")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-15")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -155,16 +155,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 14"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 15"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-15"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-16"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 15, from release 9.9");
+          .hasMessageContaining("has stored format 16, from release 9.9");
     }
   }
 

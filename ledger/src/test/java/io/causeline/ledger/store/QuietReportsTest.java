@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.layout.Layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -81,6 +82,40 @@ class QuietReportsTest {
         .containsExactly(2L);
     assertThat(meter().plainReports()).isEqualTo(2);
     assertThat(meter().quietReports()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MUTED, false", "SHADOW, false", "RESOLVED, false", ", true"})
+  void aReportThatARecoveryGaveUpReturnsAsItWas(@Nullable Triage was, boolean isMutedNow) {
+    add(missing());
+    if (isMutedNow) {
+      mark(NEVER, GroupMark.State.MUTED, 0);
+    }
+    PackedReport report = PackedReport.of(missing());
+    long then = store.now - 60 * SECOND;
+
+    store.apply(
+        new Command.Returned(
+            List.of(new Layout.StoredReport(7, report.group(), null, report, then, was, 0))));
+
+    Report back = store.query(it -> it.report(report.id())).orElseThrow();
+    assertThat(back.triage()).isEqualTo(was);
+    assertThat(back.acknowledgedAt()).isEqualTo(Times.instant(then));
+  }
+
+  @Test
+  void aChainThatReturnsReplacesThePoorerOneThatWasFoundSince() {
+    Report whole = missing();
+    List<Event> trigger = whole.events().stream().filter(it -> it.id().equals(whole.trigger())).toList();
+    add(whole.withChain(false, List.of(), trigger, List.of()));
+    PackedReport packed = PackedReport.of(whole);
+    var before = new Layout.StoredReport(7, packed.group(), null, packed, store.now - SECOND, null, 0);
+
+    store.apply(new Command.Returned(List.of(before, before)));
+
+    Report back = store.query(it -> it.report(whole.id())).orElseThrow();
+    assertThat(back.acknowledged(null)).isEqualTo(packed.unpack());
+    assertThat(store.query(StoredFindings::groups)).map(StoredFindings.Group::count).containsExactly(1L);
   }
 
   @Test
