@@ -58,7 +58,9 @@ with LoadedCluster(2, size=3, heap="256m") as c:
     def first_pages(monitor: int, count: int = 4) -> list[dict]:
         pages: list = []
         readers = [
-            threading.Thread(target=lambda: pages.append(c.call(monitor, "changes?after=0", None, 20)))
+            threading.Thread(
+                target=lambda: pages.append(c.call(monitor, "changes?after=0", None, 20))
+            )
             for _ in range(count)
         ]
         for reader in readers:

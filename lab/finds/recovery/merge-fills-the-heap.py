@@ -48,12 +48,19 @@ with Recovered() as rig:
         rig.come_back(1)
         wait_for(lambda: stored() >= acknowledged or rig.monitors[1].poll() is not None, 70, 1)
         code = rig.monitors[1].poll()
-        say("monitor 1", "runs;" if code is None else f"has exited with {code};", stored(), "reports")
+        say(
+            "monitor 1",
+            "runs;" if code is None else f"has exited with {code};",
+            stored(),
+            "reports",
+        )
         if code is None:
             break
         deaths += 1
         say("its last words:", rig.log_of(1).splitlines()[-1][:200])
     missing = acknowledged - stored()
     say("warning:", rig.get(3, "status").get("warning"))
-print(f"The returning monitor died {deaths} times, and {missing} of {acknowledged} reports were not handed in")
+print(
+    f"The returning monitor died {deaths} times, and {missing} of {acknowledged} reports were not handed in"
+)
 sys.exit(1 if deaths or missing > 0 else 0)

@@ -42,7 +42,11 @@ with Recovered() as rig:
     time.sleep(14)
     app.exit()
     time.sleep(5)
-    quiet = {it["id"]: it["triage"] for it in rig.listed("reports") if it.get("triage") in ("muted", "shadow")}
+    quiet = {
+        it["id"]: it["triage"]
+        for it in rig.listed("reports")
+        if it.get("triage") in ("muted", "shadow")
+    }
     say("acknowledged as quiet:", dict(collections.Counter(quiet.values())))
     if not quiet or quiet.keys() & set(hook.ids):
         give_up("no report was quiet, or one was posted")

@@ -52,6 +52,9 @@ with Recovered() as rig:
     worse = [it for it in whole if it not in now or not now[it]["complete"]]
     for name in worse[:1]:
         for when, report in (("acknowledged:", whole[name]), ("now:", now.get(name, {}))):
-            say(when, [(it["node"], it["kind"], it.get("message")) for it in report.get("events", ())])
+            say(
+                when,
+                [(it["node"], it["kind"], it.get("message")) for it in report.get("events", ())],
+            )
 print(f"{len(worse)} of {len(whole)} acknowledged chains did not come back whole")
 sys.exit(1 if worse else 0)

@@ -22,7 +22,13 @@ def shop(name: str, first: int) -> dict[str, dict]:
     app.exit()
     time.sleep(3)
     found = {it["id"]: it for it in rig.listed("reports")}
-    say(name, "has", len(found), "reports; nodes:", [(it["id"], it["name"]) for it in rig.status()["nodes"]])
+    say(
+        name,
+        "has",
+        len(found),
+        "reports; nodes:",
+        [(it["id"], it["name"]) for it in rig.status()["nodes"]],
+    )
     return found or give_up("nothing was reported")
 
 
@@ -63,5 +69,7 @@ with Rig() as rig:
     mixed = [it for it in now if len({event["node"] for event in it["events"]}) > 1]
     for report in mixed[:1]:
         say("one chain has both shops:", told(report))
-print(f"{len(shared)} ids stand for two violations. {len(lost)} of {len(first)} returning reports were dropped")
+print(
+    f"{len(shared)} ids stand for two violations. {len(lost)} of {len(first)} returning reports were dropped"
+)
 sys.exit(1 if shared or lost else 0)

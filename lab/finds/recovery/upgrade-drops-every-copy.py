@@ -46,7 +46,12 @@ with Rig() as rig, small_disks(1600, *map(rig.data, range(3))):
     time.sleep(12)
     keys = [key for key, _, _ in shop.flows()[-40::4]]
     shop.exit()
-    feed(app, "spill", 0.1, lambda: (rig.get(0, "retention") or {}).get("reportBytes", 0) >= 345 << 20)
+    feed(
+        app,
+        "spill",
+        0.1,
+        lambda: (rig.get(0, "retention") or {}).get("reportBytes", 0) >= 345 << 20,
+    )
     say("the reports are stored")
     feed(app, "carry", 0.02, lambda: min(megabytes(rig, "archive/*")) >= 110)
     app.exit()
@@ -63,7 +68,12 @@ with Rig() as rig, small_disks(1600, *map(rig.data, range(3))):
         give_up("the flows had no stories before the upgrade")
     rig.stop()
     least = megabytes(rig, "archive/*")
-    say("megabytes of the databases:", megabytes(rig, "ledger/store-*/*.sst"), "and archives:", least)
+    say(
+        "megabytes of the databases:",
+        megabytes(rig, "ledger/store-*/*.sst"),
+        "and archives:",
+        least,
+    )
     rig.program = latest
     rig.start()
     if not wait_for(is_upgraded, 200):

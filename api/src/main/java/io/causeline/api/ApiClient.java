@@ -1,6 +1,5 @@
 package io.causeline.api;
 
-import java.util.Collection;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.AuditEntry;
@@ -26,6 +25,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -186,7 +186,9 @@ public final class Connection {
       answers.put(
           monitor,
           send(monitor, path, null, timeout)
-              .handle((body, failure) -> failure == null ? NO_ANSWER : asRefusal(failure).getMessage()));
+              .handle(
+                  (body, failure) ->
+                      failure == null ? NO_ANSWER : asRefusal(failure).getMessage()));
     }
     Map<String, String> reasons = new TreeMap<>();
     answers.forEach((monitor, answer) -> reasons.put(monitor.getAuthority(), join(answer)));

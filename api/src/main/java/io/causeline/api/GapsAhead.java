@@ -1,12 +1,12 @@
 package io.causeline.api;
 
-import io.causeline.ledger.View;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredFindings.BriefGap;
 import io.causeline.ledger.StoredFindings.Change;
 import io.causeline.ledger.StoredFindings.Written;
+import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import java.time.Duration;
@@ -74,8 +74,8 @@ public final class GapsAhead {
   }
 
   /**
-   * Those beyond a position, the newest first. If they are many, the last stands for all older ones.
-   * It reads no key and no suspect.
+   * Those beyond a position, the newest first. If they are many, the last stands for all older
+   * ones. It reads no key and no suspect.
    */
   Deque<Change<BriefGap>> beyond(long position, StoredFindings archive) {
     Deque<Change<BriefGap>> all = new ArrayDeque<>();
@@ -87,7 +87,8 @@ public final class GapsAhead {
       while (all.size() > NOTICES_MOST) {
         Gap oldest = all.removeLast().value().gap();
         Change<BriefGap> next = all.removeLast();
-        all.addLast(new Change<>(next.sequence(), new BriefGap(covering(next.value().gap(), oldest), 0)));
+        all.addLast(
+            new Change<>(next.sequence(), new BriefGap(covering(next.value().gap(), oldest), 0)));
       }
     }
     return all;

@@ -164,7 +164,10 @@ class AuditTest {
       throws Exception {
     try (TestMonitor first = new TestMonitor(other, List.of())) {
       var expires = Instant.now().plusSeconds(3600);
-      first.ledger().revokeOnceReady(Author.MONITORS, List.of(new Revocation("3f2a", "causeline-reader", expires)));
+      first
+          .ledger()
+          .revokeOnceReady(
+              Author.MONITORS, List.of(new Revocation("3f2a", "causeline-reader", expires)));
       assertThat(first.ledger().isRevoked("3f2a")).isTrue();
     }
     try (TestMonitor again = new TestMonitor(other)) {

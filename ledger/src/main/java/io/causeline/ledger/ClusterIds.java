@@ -1,10 +1,11 @@
 package io.causeline.ledger;
 
-import org.jspecify.annotations.Nullable;
-import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's id is also the secret that guards the codes of keys and ids, so readers see only a
@@ -34,7 +35,8 @@ public final class ClusterIds {
 
   static String shown(long id, @Nullable String ofReader) {
     String earlier = Long.toHexString(id);
-    return ofReader != null && MessageDigest.isEqual(earlier.getBytes(UTF_8), ofReader.getBytes(UTF_8))
+    return ofReader != null
+            && MessageDigest.isEqual(earlier.getBytes(UTF_8), ofReader.getBytes(UTF_8))
         ? earlier
         : Codec.digest(ByteBuffer.allocate(Long.BYTES).putLong(id).array()).substring(0, 16);
   }

@@ -1,7 +1,7 @@
 package io.causeline.ledger;
 
-import io.causeline.wire.Stamp;
 import io.causeline.report.Outage;
+import io.causeline.wire.Stamp;
 
 /**
  * One unbroken history of a cluster. A recovery that may have lost entries begins a new one, since

@@ -17,7 +17,8 @@ public final class MissedNews {
   private static final View.Missed NONE = new View.Missed(0, 0);
 
   /** A receiver's first cursor. Its others have a suffix. */
-  private static final Pattern RECEIVER = Pattern.compile("(added-)?webhook-.*(?<!-gaps|-aside|-given-up)");
+  private static final Pattern RECEIVER =
+      Pattern.compile("(added-)?webhook-.*(?<!-gaps|-aside|-given-up)");
 
   private MissedNews() {}
 

@@ -1,7 +1,5 @@
 package io.causeline.monitor;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
@@ -17,7 +15,9 @@ import io.causeline.wire.ByteWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,6 @@ import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.runaway.Lookout;
 import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.SegmentFiles;
-import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;

@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import java.io.UncheckedIOException;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.ledger.disk.DiskRoom;
@@ -17,6 +16,7 @@ import io.causeline.monitor.store.LedgerClaim;
 import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.report.Times;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.peer.LogState;
-import io.causeline.monitor.store.Rescue;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Phase;
@@ -23,6 +21,7 @@ import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.Load;
+import io.causeline.monitor.peer.LogState;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Overload;
@@ -37,11 +36,11 @@ import io.causeline.monitor.store.FetchServer;
 import io.causeline.monitor.store.Fetcher;
 import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.store.Refill;
+import io.causeline.monitor.store.Rescue;
 import io.causeline.monitor.story.Stories;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
 import io.causeline.wire.protocol.AgentMessage.Busyness;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -172,8 +171,7 @@ public final class Stages {
             post,
             archiveLoop::wake,
             problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
-    archive =
-        new ArchiveStage(around, machine, engineConfig(false), post, old, archiveLoop::wake);
+    archive = new ArchiveStage(around, machine, engineConfig(false), post, old, archiveLoop::wake);
     slices =
         new SliceStage(
             around,

@@ -1,8 +1,5 @@
 package io.causeline.api.server;
 
-import io.javalin.http.Handler;
-import java.util.function.Supplier;
-import java.io.Closeable;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Backend;
 import io.causeline.api.Guard;
@@ -11,12 +8,15 @@ import io.causeline.api.Refusal;
 import io.causeline.api.webhook.Webhooks;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.javalin.Javalin;
+import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one monitor's HTTP API, web page and metrics, and calls its webhooks. */

@@ -1,6 +1,5 @@
 package io.causeline.api.server;
 
-import io.causeline.ledger.ClusterIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.api.Backend;
@@ -12,6 +11,7 @@ import io.causeline.api.Guard;
 import io.causeline.api.Page;
 import io.causeline.api.Query;
 import io.causeline.api.Refusal;
+import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredFindings.Written;

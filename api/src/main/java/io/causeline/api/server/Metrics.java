@@ -1,12 +1,12 @@
 package io.causeline.api.server;
 
-import io.causeline.ledger.MissedNews;
 import io.causeline.api.Backend;
 import io.causeline.api.PageAddress;
 import io.causeline.api.Status;
 import io.causeline.api.Switch;
 import io.causeline.api.webhook.Webhooks;
 import io.causeline.ledger.Meter;
+import io.causeline.ledger.MissedNews;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.View;
 import io.causeline.report.OpenSince;

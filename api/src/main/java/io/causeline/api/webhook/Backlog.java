@@ -1,11 +1,11 @@
 package io.causeline.api.webhook;
 
-import io.causeline.ledger.MissedNews;
 import io.causeline.api.Change;
 import io.causeline.api.Feed;
 import io.causeline.api.Page;
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.MissedNews;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;

@@ -1,19 +1,18 @@
 package io.causeline.api.webhook;
 
-import io.causeline.ledger.MissedNews;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.causeline.api.ApiClient;
-import io.causeline.api.PageAddress;
 import io.causeline.api.Samples;
 import io.causeline.api.SetsClient;
 import io.causeline.api.TestMonitor;
 import io.causeline.api.WebhookInfo;
 import io.causeline.api.server.ApiServer;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.MissedNews;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;

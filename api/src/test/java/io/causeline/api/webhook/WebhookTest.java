@@ -1,6 +1,5 @@
 package io.causeline.api.webhook;
 
-import io.causeline.ledger.MissedNews;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import io.causeline.api.Samples;
 import io.causeline.api.TestMonitor;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.MissedNews;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.View;
 import io.causeline.report.Findings;

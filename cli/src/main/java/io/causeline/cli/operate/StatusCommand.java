@@ -1,15 +1,15 @@
 package io.causeline.cli.operate;
 
-import io.causeline.monitor.net.MonitorAddress;
-import io.causeline.cli.cluster.Clients;
 import io.causeline.api.ApiClient;
-import java.util.List;
-import java.time.Duration;
 import io.causeline.api.Status;
+import io.causeline.cli.cluster.Clients;
 import io.causeline.cli.cluster.ClusterOptions;
 import io.causeline.cli.terminal.Exit;
 import io.causeline.cli.terminal.Out;
+import io.causeline.monitor.net.MonitorAddress;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -16,7 +16,16 @@ class ReportsCommandTest {
   @Test
   void aNoticeOfOneKeysGapDoesNotReadAsAGapOfTheWholeRule() {
     var notice =
-        new Gap("g", List.of("paid"), Instant.EPOCH, Instant.EPOCH, "lost", null, null, null, List.of());
+        new Gap(
+            "g",
+            List.of("paid"),
+            Instant.EPOCH,
+            Instant.EPOCH,
+            "lost",
+            null,
+            null,
+            null,
+            List.of());
     var command = new ReportsCommand();
 
     assertThat(printed(command, Change.of(0, notice))).contains("perhaps only some");

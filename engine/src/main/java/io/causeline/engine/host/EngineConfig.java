@@ -1,9 +1,8 @@
 package io.causeline.engine.host;
 
-import java.util.function.Supplier;
-import java.util.List;
 import io.causeline.wire.Slices;
 import java.nio.LongBuffer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
@@ -11,6 +10,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An engine's limits and resources. An engine reads them once, when it is made. */

@@ -1,13 +1,13 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.host.Rescued;
-import java.util.function.Supplier;
-import java.util.List;
 import io.causeline.engine.host.Owners;
+import io.causeline.engine.host.Rescued;
 import io.causeline.engine.host.Situation;
 import io.causeline.wire.Slices;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**

@@ -13,8 +13,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A backlog's time is given up only if no log has room for it. */
 class ShortLogTest {
   @ParameterizedTest(name = "{0} logs of {1} KB are shorter than the backlog")
-  @CsvSource({"2, 8, 60, false", "3, 32, 60, false", "4, 32, 100000, false", "5, 32, 100000, true", "5, 8, 60, true"})
-  void timeIsSkippedOnlyIfNoLogHasRoomForIt(int shortLogs, int kilobytes, int pieces, boolean skips) {
+  @CsvSource({
+    "2, 8, 60, false",
+    "3, 32, 60, false",
+    "4, 32, 100000, false",
+    "5, 32, 100000, true",
+    "5, 8, 60, true"
+  })
+  void timeIsSkippedOnlyIfNoLogHasRoomForIt(
+      int shortLogs, int kilobytes, int pieces, boolean skips) {
     var world = new World(1);
     try (SimLedger unused = world.ledger) {
       for (int at = 0; at < world.monitors.size(); at++) {

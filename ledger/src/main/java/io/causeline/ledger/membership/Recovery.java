@@ -1,8 +1,8 @@
 package io.causeline.ledger.membership;
 
-import io.causeline.ledger.Views;
 import io.causeline.ledger.ClusterIds;
 import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.Views;
 import io.causeline.ledger.group.Consent;
 import io.causeline.ledger.group.Membership;
 import io.causeline.ledger.group.Position;
@@ -160,8 +160,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
             enlisted.stream().map(ReplicaStatus::member).toList(),
             givenUp != null,
             givenUp != null && source.clusterId() != 0 && intact(present, source) <= votes / 2);
-    return new Recovery(
-        true, proposal, Views.STARTING_FROM + source.self().name());
+    return new Recovery(true, proposal, Views.STARTING_FROM + source.self().name());
   }
 
   private static long intact(List<ReplicaStatus> voters, ReplicaStatus source) {

@@ -1,6 +1,5 @@
 package io.causeline.ledger.service;
 
-import java.util.function.Supplier;
 import io.causeline.ledger.AuditEntry;
 import io.causeline.ledger.Author;
 import io.causeline.ledger.Basis;
@@ -35,6 +34,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -118,7 +118,8 @@ final class Merger {
   }
 
   private void merge(Path copy, SetCompiler compiler) throws IOException, RocksDBException {
-    var findings = new ReturningFindings(it -> store(() -> door.store(it)), it -> store(() -> door.write(it)));
+    var findings =
+        new ReturningFindings(it -> store(() -> door.store(it)), it -> store(() -> door.write(it)));
     if (Files.isDirectory(copy)) {
       Unmerged parting = Unmerged.read(copy);
       try (Store store = Store.ofCopy(copy)) {

@@ -1,10 +1,10 @@
 package io.causeline.ledger.service;
 
-import io.causeline.ledger.raft.Outbox;
-import io.causeline.ledger.layout.Layout;
-import io.causeline.ledger.layout.Command;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
+import io.causeline.ledger.raft.Outbox;
 import io.causeline.ledger.store.Store;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -99,7 +99,8 @@ final class ReturningFindings {
 
   private void flushIfFull() {
     if (stored.size() + reports.size() + gaps.size() >= ITEMS_AT_ONCE
-|| parts >= PARTS_AT_ONCE || storedBytes >= Outbox.BATCH_BYTES / 2) {
+        || parts >= PARTS_AT_ONCE
+        || storedBytes >= Outbox.BATCH_BYTES / 2) {
       flush();
     }
   }

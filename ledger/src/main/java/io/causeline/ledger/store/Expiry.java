@@ -40,7 +40,8 @@ final class Expiry {
     Retention kept = view.storage().retention();
     if (mayBeLifted(view, stored)) {
       // Returning monitors may hand in far more than the backup's limit, but disks must not fill.
-      kept = new Retention(0, view.storage().lowMonitors().isEmpty() ? 0 : kept.reportBytes(), 0, 0);
+      kept =
+          new Retention(0, view.storage().lowMonitors().isEmpty() ? 0 : kept.reportBytes(), 0, 0);
     }
     List<String> reports = reports(view, stored, kept);
     List<String> gaps = gaps(stored, cutOff(view, kept.gapSeconds()));

@@ -1,10 +1,10 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.MissedNews;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.AgentNotes;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
+import io.causeline.ledger.MissedNews;
 import io.causeline.ledger.NamedSet;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.SetEdit;
@@ -340,7 +340,8 @@ public final class State {
         if (OldEntries.countsRemovedWebhooks(head.entryFormat)) {
           long before = head.cursors.getOrDefault(MissedNews.OF_REMOVED, 0L);
           head.advance(
-              MissedNews.OF_REMOVED, before + MissedNews.of(old.cursor(), head.cursors, head.missed));
+              MissedNews.OF_REMOVED,
+              before + MissedNews.of(old.cursor(), head.cursors, head.missed));
         }
       }
     }

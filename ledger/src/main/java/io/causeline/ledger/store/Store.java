@@ -1,10 +1,10 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.Revocation;
 import io.causeline.ledger.Codec;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.Revocation;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.ledger.Views;
@@ -20,7 +20,6 @@ import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.store.Head.Outcome;
 import io.causeline.ledger.store.Head.Receipt;
 import io.causeline.report.OpenSince;
-import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Release;
 import java.io.IOException;

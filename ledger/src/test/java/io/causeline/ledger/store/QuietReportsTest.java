@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.layout.Layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -16,6 +15,7 @@ import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.layout.ChainShape;
 import io.causeline.ledger.layout.Command;
+import io.causeline.ledger.layout.Layout;
 import io.causeline.ledger.layout.PackedReport;
 import io.causeline.ledger.layout.WaitingReports;
 import io.causeline.report.Event;
@@ -106,16 +106,20 @@ class QuietReportsTest {
   @Test
   void aChainThatReturnsReplacesThePoorerOneThatWasFoundSince() {
     Report whole = missing();
-    List<Event> trigger = whole.events().stream().filter(it -> it.id().equals(whole.trigger())).toList();
+    List<Event> trigger =
+        whole.events().stream().filter(it -> it.id().equals(whole.trigger())).toList();
     add(whole.withChain(false, List.of(), trigger, List.of()));
     PackedReport packed = PackedReport.of(whole);
-    var before = new Layout.StoredReport(7, packed.group(), null, packed, store.now - SECOND, null, 0);
+    var before =
+        new Layout.StoredReport(7, packed.group(), null, packed, store.now - SECOND, null, 0);
 
     store.apply(new Command.Returned(List.of(before, before)));
 
     Report back = store.query(it -> it.report(whole.id())).orElseThrow();
     assertThat(back.acknowledged(null)).isEqualTo(packed.unpack());
-    assertThat(store.query(StoredFindings::groups)).map(StoredFindings.Group::count).containsExactly(1L);
+    assertThat(store.query(StoredFindings::groups))
+        .map(StoredFindings.Group::count)
+        .containsExactly(1L);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package io.causeline.monitor.store;
 
-import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.engine.host.Rescued;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.LogState;
 import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
@@ -46,7 +46,11 @@ public final class Rescue {
   private volatile long last;
 
   public Rescue(
-      Surroundings around, PieceStore store, Fetcher fetcher, NodeMarks marks, Supplier<Assignment> assignment) {
+      Surroundings around,
+      PieceStore store,
+      Fetcher fetcher,
+      NodeMarks marks,
+      Supplier<Assignment> assignment) {
     this.marks = marks;
     this.around = around;
     this.store = store;
@@ -80,7 +84,10 @@ public final class Rescue {
       last = 0;
     }
     Map<String, Integer> percents = new HashMap<>();
-    around.peers().live().forEach(it -> percents.put(it.name(), it.latest().log().backlogPercent()));
+    around
+        .peers()
+        .live()
+        .forEach(it -> percents.put(it.name(), it.latest().log().backlogPercent()));
     percents.put(around.peers().self(), store.backlogPercent());
     long tight = percents.values().stream().filter(it -> it >= PieceStore.TIGHT_PERCENT).count();
     if (tight < MonitorState.COPIES || !around.isLatest(view) || store.hasBacklog()) {

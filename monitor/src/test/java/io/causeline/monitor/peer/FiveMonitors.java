@@ -45,7 +45,9 @@ public final class FiveMonitors implements PeerLinks {
     for (String name : MEMBERS.subList(1, MEMBERS.size())) {
       if (!unheard.contains(name)) {
         peers.heard(
-            name, new Heartbeat(times, 0, 0, 0, LogState.NONE, Listening.NEVER, STORING, List.of(), null));
+            name,
+            new Heartbeat(
+                times, 0, 0, 0, LogState.NONE, Listening.NEVER, STORING, List.of(), null));
       }
     }
     peers.tick();

@@ -59,7 +59,16 @@ class PeersTest {
     var times = new Heartbeat.Times(0, 104_000, 104_000, 0, 0, NOON);
     peers.heard(
         "b",
-        new Heartbeat(times, 0, 0, 0, LogState.NONE, Listening.NEVER, MonitorState.STARTING, List.of(), null));
+        new Heartbeat(
+            times,
+            0,
+            0,
+            0,
+            LogState.NONE,
+            Listening.NEVER,
+            MonitorState.STARTING,
+            List.of(),
+            null));
 
     assertThat(peers.live("b")).isNotNull();
     assertThat(times.sentSince(monotonic)).isLessThanOrEqualTo(96_000);
@@ -80,6 +89,15 @@ class PeersTest {
     var times = new Heartbeat.Times(0, monotonic, 0, 0, 0, wallClock);
     peers.heard(
         name,
-        new Heartbeat(times, 0, 0, 0, LogState.NONE, Listening.NEVER, MonitorState.STARTING, List.of(), null));
+        new Heartbeat(
+            times,
+            0,
+            0,
+            0,
+            LogState.NONE,
+            Listening.NEVER,
+            MonitorState.STARTING,
+            List.of(),
+            null));
   }
 }

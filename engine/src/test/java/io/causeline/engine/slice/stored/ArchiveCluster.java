@@ -1,8 +1,5 @@
 package io.causeline.engine.slice.stored;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.causeline.engine.archive.Archive;
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.engine.archive.SliceKeys;
@@ -25,6 +22,7 @@ import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,9 +30,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The archives of some monitors, which get one slice after another and talk to each other. */
 final class ArchiveCluster implements Owners {
@@ -172,7 +172,8 @@ final class ArchiveCluster implements Owners {
       for (Monitor monitor : running.values()) {
         ClosedArchive closed = monitor.closed;
         if (closed == null) {
-          monitor.old.advance(situationAt(Slices.lastMicro(present) + closedMicros), Long.MAX_VALUE, new Letters());
+          monitor.old.advance(
+              situationAt(Slices.lastMicro(present) + closedMicros), Long.MAX_VALUE, new Letters());
           monitor.old.tick();
           continue;
         }
@@ -208,21 +209,21 @@ final class ArchiveCluster implements Owners {
 
   private Situation situationAt(long now) {
     return new Situation(
-            now,
-            now,
-            // An archive asks only whether there is any node.
-            Collections.nCopies(1, null),
-            ForgottenNodes.NONE,
-            List.of(),
-            RuleEdition.NONE,
-            List.of(now - lagMicros),
-            0,
-            OpenSince.UNKNOWN,
-            Reviews.NONE,
-            Map.of(),
-            Set.of(),
-            Map.of(),
-            this);
+        now,
+        now,
+        // An archive asks only whether there is any node.
+        Collections.nCopies(1, null),
+        ForgottenNodes.NONE,
+        List.of(),
+        RuleEdition.NONE,
+        List.of(now - lagMicros),
+        0,
+        OpenSince.UNKNOWN,
+        Reviews.NONE,
+        Map.of(),
+        Set.of(),
+        Map.of(),
+        this);
   }
 
   private void passSlice() {

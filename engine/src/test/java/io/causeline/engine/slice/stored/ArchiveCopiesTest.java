@@ -1,11 +1,9 @@
 package io.causeline.engine.slice.stored;
 
-import io.causeline.engine.archive.Archive;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import static io.causeline.engine.slice.stored.ArchiveCluster.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.archive.Archive;
 import io.causeline.engine.archive.SliceKeys;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.protocol.Holdings;
@@ -18,10 +16,12 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
