@@ -13,7 +13,7 @@
 | A hook on the future, as for `isDone` | Most callers ignore the answer, as a time-out does. Each loser would follow its winner, which hides races |
 | A walk of the stack after a failure | The frame's index is of the woven code, whose bytes are not kept |
 
-An answer that is only returned counts as ignored, since Scala's callbacks return whatever comes last. Guava's `set` is not marked.
+An answer that was only returned counted as ignored, since Scala's callbacks return whatever comes last, and Guava's `set` was not marked. [Both were mended later](failed-try-is-no-wait.md).
 
 **Tests.** `look-tooLate-*` in `LibrariesIT`, which failed without the fix.
 

@@ -14,7 +14,7 @@
 - Trying the fix with ordinary code gave 30 false reports in 250 flows. A finalizer's ask inside `timeout` or `both` was lost, though cancelling the outer fiber would have waited for it. So a fiber's deeds now take in those of the children that it started before its first cancelable wait, and would cancel: the pairs of `racePair`, and in ZIO all its own.
 - The same scenes showed that ZIO's `zipPar` and `foreachPar` still hid a forgotten join. They take their parts' results where they cannot be interrupted, which counted as a finalizer's wait. Now that adds only the parts' deeds, if those could have been interrupted.
 
-A fiber that is still alive when it is cancelled is joined whole, as in ZIO.
+A fiber that was still alive when it was cancelled [was joined whole](running-fiber-hides-a-forgotten-join.md), as in ZIO.
 
 **Tests.** `cats-forgottenJoin-*` and `zio-forgottenJoin-*` in `LibrariesIT.waitsAreNeverRaces`; `lab/finds/run cancelling-supervisor-joins-the-ended`.
 

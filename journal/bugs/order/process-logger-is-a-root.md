@@ -4,6 +4,6 @@
 
 **Cause.** `scala.sys.process` starts a thread for each stream of a process. A thread that the platform starts counted as a pool's, which is nobody's task.
 
-**Fix.** That package counts as part of starting the thread, so the thread is a task of the code that runs the process.
+**Fix.** A thread that this package starts is a task of the code that runs the process.
 
 **Tests.** The hop `process` in `LibrariesIT.strangersStayStrangers`, which failed without the fix, and the find.

@@ -2,6 +2,7 @@ package testapp;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import io.aeron.mock.OpenCalls;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -10,7 +11,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.pekko.connector.Connector;
 
 /** Runs scenarios one after another, and keeps the application's own log of what was received. */
 final class Scene {
@@ -57,7 +57,7 @@ final class Scene {
 
   /** Whether a future is done, or a thread has ended. Unlike their own methods, it is no wait. */
   static boolean isDone(Object work) {
-    return Connector.peek(work);
+    return OpenCalls.peek(work);
   }
 
   static Config config(String overrides) {

@@ -13,6 +13,7 @@ final class CatsWaits(shared: Shared) extends FiberWaits[IO[Any]](shared, "cats"
   def sleep(millis: Int): F = if (millis == 0) IO.unit else IO.sleep(millis.millis: scala.concurrent.duration.FiniteDuration)
   def all(steps: F*): F = steps.reduce((one, next) => one.flatMap(_ => next))
   def uncancelable(effect: F): F = effect.uncancelable
+  def onCancel(effect: F, finalizer: F): F = effect.onCancel(finalizer.void)
   def launch(effect: F): Unit = effect.unsafeRunAndForget()
 
   private def forked(name: String)(await: FiberIO[Any] => F) =
@@ -90,6 +91,12 @@ final class CatsWaits(shared: Shared) extends FiberWaits[IO[Any]](shared, "cats"
     val pairs = List[(String, F => F)]("timeout" -> (_.timeout(1.minute)), "both" -> (IO.both(_, sleep(1))), "par" -> (List(IO.unit, _, IO.unit).parSequence))
     for ((name, end) <- ends.filter(end => Set("supervisor", "background")(end._1)); (pair, wrap) <- pairs)
       forgetJoin(s"$name-$pair", wrap.andThen(end), promises.head._2)
+    val cancels = List[(String, (F, F) => F)](
+      "cancel" -> ((child, meanwhile) => child.start.flatMap(fiber => all(meanwhile, fiber.cancel))),
+      "background" -> ((child, meanwhile) => child.background.surround(meanwhile)),
+      "supervisor" -> ((child, meanwhile) => Supervisor[IO](await = false).use(it => all(it.supervise(child), meanwhile))),
+      "race" -> (IO.race(_, _)))
+    for ((name, end) <- cancels) forgetRunning(name, end, promises.head._2)
     shared.play("cats-cancelThatIsNeverRun") {
       val heard = new Marks(shared)
       val child = shared.step(IO(heard.add()).start.unsafeRunSync())

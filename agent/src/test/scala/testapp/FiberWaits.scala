@@ -21,6 +21,7 @@ abstract class FiberWaits[F](shared: Shared, library: String) {
   protected def sleep(millis: Int): F
   protected def all(steps: F*): F
   protected def uncancelable(effect: F): F
+  protected def onCancel(effect: F, finalizer: F): F
   protected def launch(effect: F): Unit
 
   private val (leaves, last) = (new Marks(shared), new Marks(shared))
@@ -65,6 +66,27 @@ abstract class FiberWaits[F](shared: Shared, library: String) {
       val after = heard.next()
       Claims.before(asked, after)
       if (isSure || joins) Claims.before(answered, after) else Claims.notBefore(answered, after)
+    }
+
+  /**
+   * The same end, for a child that has had its answer and is still running.
+   *
+   * @param end starts the child, runs the other effect, and then ends
+   */
+  protected def forgetRunning(name: String, end: (F, F) => F, promise: () => (F, F)): Unit =
+    for (kind <- List("plain", "sure", "finalizer")) shared.play(s"$library-forgottenRunning-$name-$kind") {
+      val (heard, goesOn) = (new Marks(shared), new Semaphore(0))
+      val ((answer, give), (never, _)) = (promise(), promise())
+      val await = all(blocking(heard.add()), answer, blocking(shared.mark()))
+      val rest = all(blocking(goesOn.release()), never)
+      val child = all(if (kind == "sure") uncancelable(await) else await, if (kind == "finalizer") onCancel(rest, blocking(heard.add())) else rest)
+      shared.step(launch(all(end(child, blocking(goesOn.acquire())), blocking(heard.add()))))
+      val asked = heard.next()
+      val answered = shared.step { val note = shared.mark(); launch(give); note }
+      val finalized = Option.when(kind == "finalizer")(heard.next())
+      val after = heard.next()
+      (asked :: finalized.toList).foreach(Claims.before(_, after))
+      if (kind == "plain") Claims.notBefore(answered, after) else Claims.before(answered, after)
     }
 
   def playAll(): Unit = {

@@ -2,6 +2,11 @@ package testapp
 
 import java.util.concurrent.{CompletableFuture, CountDownLatch, ForkJoinPool, ForkJoinTask, LinkedBlockingQueue, ThreadPoolExecutor}
 import java.util.concurrent.TimeUnit.SECONDS
+import org.apache.pekko.actor.typed.scaladsl.Behaviors
+import org.apache.pekko.actor.typed.scaladsl.adapter._
+import org.apache.pekko.stream.Materializer
+import org.apache.pekko.stream.scaladsl.Source
+import scala.jdk.FutureConverters._
 import scala.concurrent.{Await, Future, Promise}
 import scala.concurrent.ExecutionContext.parasitic
 
@@ -32,6 +37,26 @@ final class InlineScenes(shared: Shared) {
       step(stage.thenRun(() => marks.add(mark())))
       val after = step { stage.complete(""); mark() }
       Claims.precedes(take(marks), after)
+    }
+    play("pipedToSelfInStep") {
+      val (reply, typed) = (answered(), new LinkedBlockingQueue[Note])
+      system.spawnAnonymous(Behaviors.receive[String] { (context, message) =>
+        if (message == "go") context.pipeToSelf(reply)(_ => "piped")
+        typed.add(mark())
+        Behaviors.same
+      }) ! "go"
+      val (hasty, piped, answer) = (take(typed), take(typed), withNoPast(Await.result(reply, patience)))
+      Claims.notBefore(answer, hasty)
+      Claims.causes(answer, piped)
+    }
+    val sources = List[(String, CompletableFuture[Note] => Source[Note, Any])](
+      "future" -> { stage => val future = withNoPast(stage.asScala); Source.future(future) }, "stage" -> (Source.completionStage(_)))
+    for ((name, source) <- sources) play(s"sourceOfADone-$name") {
+      val stage = new CompletableFuture[Note]
+      val completion = step { val note = mark(); stage.complete(note); note }
+      val hasty = step { source(stage).runForeach(_ => marks.add(mark()))(Materializer.matFromSystem(system)); mark() }
+      Claims.notBefore(completion, hasty)
+      Claims.before(completion, take(marks))
     }
     play("afterExecute") {
       val pool = new ThreadPoolExecutor(2, 2, 1, SECONDS, new LinkedBlockingQueue[Runnable], WaitScenes.oneThreadOnly()) {

@@ -103,6 +103,27 @@ final class JoinScenes(shared: Shared) {
       step(result.subscribe(hear(_)))
       Claims.mayBeBefore(completion, heard.next())
     }
+    val gates = List[(String, (Source, Source) => Any)](
+      "rx3" -> ((gate, source) => observable(source).skipUntil(observable(gate)).subscribe(hear(_))),
+      "reactor" -> ((gate, source) => mono(source).flux.skipUntilOther(mono(gate)).subscribe(hear(_))))
+    for ((name, gated) <- gates) play(s"joins-gate-$name") {
+      val (gate, source) = (new Source, new Source)
+      step(gated(gate, source))
+      val opened = markAnd(gate.complete(""))
+      step(source.complete(""))
+      Claims.mayBeBefore(opened, heard.next())
+    }
+    play("joins-mutiny-cache") {
+      val source = new Source
+      val completion = step {
+        val kept = uni(source).toMulti.cache
+        kept.subscribe.`with`((_: String) => ())
+        val completion = withNoPast(markAnd(source.complete("")))
+        kept.subscribe.`with`(hear(_: String))
+        completion
+      }
+      Claims.mayBeBefore(completion, heard.next())
+    }
     play("joins-drainedByAnother") {
       val (elements, busy) = (step(PublishSubject.create[String]()), new CountDownLatch(1))
       step(elements.toFlowable(BackpressureStrategy.BUFFER).observeOn(Schedulers.io).subscribe { _ => busy.await(); heard.add() })

@@ -73,7 +73,20 @@ final class LookScenes(shared: Shared) {
     attempt("completeExceptionally", stage)(_.complete(""))(_.completeExceptionally(failure), it => require(!it.completeExceptionally(failure)))
     attempt("cancelStage", stage)(_.complete(""))(_.cancel(false), it => require(!it.cancel(false)))
     attempt("cancelTask", new FutureTask[String](() => ""))(_.run())(_.cancel(true), it => require(!(it: Future[_]).cancel(true)))
+    attempt("subclass", new LookScenes.Reply)(_.complete(""))(_.complete(""), it => require(!it.complete("")))
+    attempt("all", stage)(_.complete(""))(_.cancel(false), { it => var all = true; all &= it.cancel(false); require(!all) })
+    def settable = SettableFuture.create[String]()
+    attempt("guavaSet", settable)(_.set(""))(_.set(""), it => require(!it.set("")))
+    attempt("guavaFail", settable)(_.set(""))(_.setException(failure), it => require(!it.setException(failure)))
+    attempt("guavaCancel", settable)(_.set(""))(_.cancel(false), it => require(!it.cancel(false)))
+    attempt("helper", promise)(_.success(""))(LookScenes.claim(_),
+      it => require(!LookScenes.claim(it)))
+    attempt("helpersHelper", promise)(_.success(""))(claimFor(_),
+      it => require(!claimFor(it)))
+    attempt("callback", promise)(_.success(""))(it => List("").foreach(it.trySuccess), it => require(!it.trySuccess("")))
   }
+
+  private def claimFor(promise: scala.concurrent.Promise[String]): Boolean = LookScenes.claim(promise)
 
   def playAll(): Unit = {
     for ((name, start) <- ways) play(s"look-$name") {
@@ -104,4 +117,10 @@ final class LookScenes(shared: Shared) {
       Claims.notBefore(completion, step { require(Scene.isDone(result)); mark() })
     }
   }
+}
+
+object LookScenes {
+  final class Reply extends CompletableFuture[String]
+
+  def claim(promise: scala.concurrent.Promise[String]): Boolean = promise.trySuccess("")
 }

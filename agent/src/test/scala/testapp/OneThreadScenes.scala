@@ -1,7 +1,7 @@
 package testapp
 
 import java.util.{Timer, TimerTask}
-import java.util.concurrent.{CompletableFuture, Executor, Executors, LinkedBlockingQueue, ThreadPoolExecutor, TimeUnit}
+import java.util.concurrent.{CompletableFuture, Executor, Executors, ForkJoinPool, LinkedBlockingQueue, ThreadPoolExecutor, TimeUnit}
 import org.apache.pekko.dispatch.Futures
 import scala.annotation.nowarn
 import scala.concurrent.{ExecutionContext, Future}
@@ -22,6 +22,9 @@ final class OneThreadScenes(shared: Shared) {
     "single" -> (() => Executors.newSingleThreadExecutor()),
     "scheduled" -> (() => Executors.newSingleThreadScheduledExecutor()),
     "endlessQueue" -> (() => new ThreadPoolExecutor(1, 4, 1, TimeUnit.SECONDS, new LinkedBlockingQueue)),
+    "noCore" -> (() => new ThreadPoolExecutor(0, 4, 1, TimeUnit.SECONDS, new LinkedBlockingQueue)),
+    "scheduledWithNoCore" -> (() => Executors.newScheduledThreadPool(0)),
+    "forkJoin" -> (() => new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true, 1, 1, 1, _ => true, 1, TimeUnit.MINUTES)),
     "dispatcher" -> (() => system.dispatchers.lookup("one-thread")),
     "affinity" -> (() => system.dispatchers.lookup("affinity-of-one")),
     "reflected" -> (() => classOf[Executors].getMethod("newSingleThreadExecutor").invoke(null).asInstanceOf[Executor]),
@@ -33,7 +36,7 @@ final class OneThreadScenes(shared: Shared) {
     "javaApi" -> ((executor, work) => Futures.future[Unit](() => work(), ExecutionContext.fromExecutor(executor))),
     "stage" -> ((executor, work) => CompletableFuture.runAsync(() => work(), executor)))
 
-  def playAll(): Unit = {
+  def playOn(executors: (String, () => Executor)*): Unit = {
     for ((name, make) <- executors; (way, give) <- ways if name != "timer" || way == "task") play(s"oneThread-$name-$way") {
       val executor = make()
       def task(by: (=> Unit) => Any): Note = { by(give(executor, () => heard.add())); heard.next() }
@@ -57,6 +60,10 @@ final class OneThreadScenes(shared: Shared) {
       Claims.precedes(first, last)
       Claims.causes(asked, last)
     }
+  }
+
+  def playAll(): Unit = {
+    playOn(executors: _*)
     play("oneThread-affinityOfTwo") {
       val pool = system.dispatchers.lookup("affinity")
       val notes = List.fill(4)(withNoPast { pool.execute(() => heard.add()); heard.next() })

@@ -1,6 +1,6 @@
 package testapp
 
-import java.util.concurrent.CompletableFuture
+import java.util.concurrent.{CompletableFuture, Semaphore}
 import reactor.core.publisher.{Flux, Mono, Sinks}
 
 /** Reactor's operators that wait for two sources. */
@@ -33,6 +33,23 @@ final class ReactorScenes(shared: Shared) {
       val tuples = List.fill(2) { step(sinks.last.tryEmitNext("")); heard.next() }
       early.zip(tuples).foreach { case (element, tuple) => Claims.before(element, tuple) }
       Claims.notBefore(early.last, tuples.head)
+    }
+    play("reactor-endOfZip") {
+      val (work, ticks) = (Sinks.many().multicast().directBestEffort[String](), Sinks.many().multicast().directBestEffort[String]())
+      step { Flux.zip(work.asFlux, ticks.asFlux).doOnComplete(() => heard.add()).subscribe(); work.tryEmitNext("") }
+      val ended = markAnd(work.tryEmitComplete())
+      step(ticks.tryEmitNext(""))
+      Claims.before(ended, heard.next())
+    }
+    play("reactor-failureOfZip") {
+      val (sources, busy) = (List.fill(2)(Sinks.many().multicast().directBestEffort[String]()), new Semaphore(0))
+      val (work, ticks, failed) = (sources.head, sources.last, new Semaphore(0))
+      step { Flux.zip(work.asFlux, ticks.asFlux).subscribe(_ => { busy.release(); failed.acquire() }, _ => heard.add()); work.tryEmitNext("") }
+      step(system.dispatcher.execute(() => ticks.tryEmitNext("")))
+      busy.acquire()
+      val failure = markAnd(work.tryEmitError(new IllegalStateException))
+      failed.release()
+      Claims.before(failure, heard.next())
     }
     val waits = List[(String, Mono[String] => Any)](
       "block" -> (_.block()), "blockOptional" -> (_.blockOptional()), "blockFirst" -> (_.flux.blockFirst()), "blockLast" -> (_.flux.blockLast()))

@@ -10,6 +10,7 @@ import io.smallrye.mutiny.Uni
 import java.time.Duration.ofMillis
 import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.{Callable, CompletableFuture, Executor, Executors, LinkedBlockingQueue}
+import kotlinx.coroutines.ExecutorsKt
 import org.apache.pekko.actor.ActorSystem
 import reactor.core.publisher.{Flux, Mono}
 import reactor.core.scheduler.Schedulers
@@ -76,6 +77,7 @@ object StrangersApp {
     Hop("netty-execute", isFollowed = false)(nettys.execute(_)),
     Hop("netty-call", isFollowed = false)(work => nettys.submit((() => work.run()): Callable[Unit])),
     Hop("netty-schedule", isFollowed = false)(nettys.schedule(_, 1, MILLISECONDS)),
+    Hop("coroutines-executor", isFollowed = false)(ExecutorsKt.asExecutor(kotlinx.coroutines.Dispatchers.getIO).execute(_)),
     Hop("affinity")(system.dispatchers.lookup("affinity").execute(_)),
     Hop("process")(work => Process("echo line").run(ProcessLogger(_ => work.run()))))
 
@@ -104,6 +106,9 @@ object StrangersApp {
       }
     }
     keepsItsOwnOrder(shared)
+    new OneThreadScenes(shared).playOn(
+      "guavasSequence" -> (() => MoreExecutors.newSequentialExecutor(Executors.newCachedThreadPool())),
+      "netty" -> (() => new DefaultEventExecutor))
     followsGivers(shared)
     servesRequests(shared)
     keepsItsOwnBooks(shared)
@@ -146,8 +151,14 @@ object StrangersApp {
         val (actors, after) = (heard.next(), shared.withNoPast { give(loop); heard.next() })
         Claims.mayBeBefore(before, actors)
         Claims.mayBeBefore(actors, after)
-        Claims.notBefore(gave, after)
+        if (name == "netty") Claims.precedes(gave, after) else Claims.notBefore(gave, after)
       }
+    }
+    shared.play("netty-loopOfAGroup") {
+      val loop = new DefaultEventExecutorGroup(1).next()
+      val runs = List.fill(2)((shared.step { val note = shared.mark(); loop.execute(() => heard.add()); note }, heard.next()))
+      Claims.mayBeBefore(runs.head._2, runs.last._2)
+      Claims.notBefore(runs.head._1, runs.last._2)
     }
     shared.play("netty-periodic") {
       val runs = new java.util.concurrent.atomic.AtomicInteger

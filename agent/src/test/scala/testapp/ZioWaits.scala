@@ -10,6 +10,7 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
   def sleep(millis: Int): F = if (millis == 0) ZIO.unit else ZIO.sleep(Duration.fromMillis(millis.toLong))
   def all(steps: F*): F = steps.reduce((one, next) => one.flatMap(_ => next))
   def uncancelable(effect: F): F = effect.uninterruptible
+  def onCancel(effect: F, finalizer: F): F = effect.onInterrupt(finalizer.ignore)
   def launch(effect: F): Unit = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.fork(effect))
 
   private def each[A](items: List[A])(act: A => F): F = ZIO.foreachDiscard(items)(act)
@@ -99,6 +100,12 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
       "zipPar" -> (_.zipWithPar(sleep(1))((_, _) => ())), "foreachPar" -> (child => ZIO.foreachPar(List(ZIO.unit, child))(identity)))
     for ((name, end) <- List(ends.head, ends.last); (pair, wrap) <- pairs)
       forgetJoin(s"$name-$pair", wrap.andThen(end), () => promise())
+    val interrupts = List[(String, (F, F) => F)](
+      "parent" -> ((child, meanwhile) => all(child.fork, meanwhile).fork.flatMap(_.join)),
+      "scope" -> ((child, meanwhile) => Scope.make.flatMap(scope => all(child.forkIn(scope), meanwhile, scope.close(Exit.unit)))),
+      "interrupt" -> ((child, meanwhile) => child.fork.flatMap(fiber => all(meanwhile, fiber.interrupt))),
+      "race" -> (_.race(_)))
+    for ((name, end) <- interrupts) forgetRunning(name, end, () => promise())
     for ((name, make) <- List("sequential" -> Scope.make, "parallel" -> Scope.parallel); joins <- List(false, true))
       shared.play(s"zio-forgottenJoin-quickChild-$name-$joins") {
         val heard = new Marks(shared)

@@ -170,6 +170,7 @@ public final class CatsHooks {
       Fiber fiber = Fiber.of(cancelled);
       if (Fiber.running() != fiber) {
         fiber.cancelledBy = Results.ownPast();
+        fiber.isInterrupted = true;
       }
     }
   }
@@ -179,6 +180,18 @@ public final class CatsHooks {
     @OnMethodEnter
     public static void enter(@This Holder fiber) {
       Results.take(Fiber.of(fiber).cancelledBy);
+    }
+  }
+
+  /** With or without finalizers, it then tells its canceller and whoever joins it. */
+  @Hook(
+      in = FIBER,
+      method = {"prepareFiberForCancelation", "cancelationLoopSuccessK"},
+      at = "Function1.apply|done")
+  public static final class EndCancelled {
+    @OnMethodEnter
+    public static void enter(@This Holder fiber) {
+      Fiber.of(fiber).endAsInterrupted();
     }
   }
 

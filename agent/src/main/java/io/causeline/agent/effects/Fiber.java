@@ -30,6 +30,9 @@ public final class Fiber {
 
   volatile @Nullable Completion cancelledBy;
 
+  /** Whether another has cancelled or interrupted it. */
+  volatile boolean isInterrupted;
+
   /** Its past when it counted itself among the parts of a parallel loop that have ended. */
   volatile @Nullable Completion counted;
 
@@ -160,16 +163,37 @@ public final class Fiber {
   void finish() {
     // Its observers run next, and may read other fibers' exits.
     isEnding = false;
-    if (children != null) {
-      children.join();
-      children = null;
-    }
+    joinChildren();
     Completion done = deeds.end();
     end = Results.ownPast();
     Group others = siblings;
     if (others != null) {
       siblings = null;
       others.add(this, done);
+    }
+  }
+
+  /**
+   * Notes that another's interruption has ended it, and that it is about to say so. Whoever hears
+   * that learns nothing of its waits, since it would have been interrupted in any of them.
+   */
+  void endAsInterrupted() {
+    Run run = RUNNING.get();
+    if (!isInterrupted || run == null || run.fiber != this || Frames.current().top() != run.frame) {
+      return;
+    }
+    isInterrupted = false;
+    joinChildren();
+    Completion past = Completion.both(cancelledBy, deeds.inAll());
+    Continuation.end(run.frame);
+    run.frame = Continuation.begin(start, past, null, null);
+    run.frame.continuation.witness = deeds;
+  }
+
+  private void joinChildren() {
+    if (children != null) {
+      children.join();
+      children = null;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.tasks.GuestTask;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.Callers;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,8 @@ public final class ReactorHooks {
   private static final String MERGE = PACKAGE + "FluxFlatMap$FlatMapMain";
   private static final String BLOCK = PACKAGE + "BlockingSingleSubscriber";
   private static final String BLOCK_OPTIONAL = PACKAGE + "BlockingOptionalMonoSubscriber";
+  private static final String VIRTUAL_TASK =
+      "reactor.core.scheduler.BoundedElasticThreadPerTaskScheduler$SchedulerTask";
 
   private ReactorHooks() {}
 
@@ -55,6 +60,31 @@ public final class ReactorHooks {
     }
   }
 
+  /** On virtual threads it has no pool. Each task starts the thread of the next. */
+  @Hook(in = VIRTUAL_TASK, method = Hook.CONSTRUCTOR)
+  public static final class GiveToVirtual {
+    @OnMethodExit
+    public static void exit(@This Holder task) {
+      GuestTask.give(task);
+    }
+  }
+
+  @Hook(in = VIRTUAL_TASK, method = "run", at = "Runnable.run")
+  public static final class RunOnVirtual {
+    @OnMethodEnter
+    public static GuestTask enter(
+        @Argument(0) Object task,
+        @This Holder given,
+        @FieldValue("tracker") @Nullable Object worker) {
+      return GuestTask.beginInWorker(given, task, worker);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable GuestTask run) {
+      GuestTask.end(run);
+    }
+  }
+
   private static boolean makesDefault(StackWalker.StackFrame frame) {
     return frame.getClassName().equals("reactor.core.scheduler.Schedulers")
         && frame.getMethodName().equals("cache");
@@ -67,6 +97,9 @@ public final class ReactorHooks {
     /** Whether the queue is the source's own, and may drop or add elements as it is read. */
     volatile boolean isFused;
 
+    /** The past with which the source has ended. */
+    volatile @Nullable Completion end;
+
     static Waiting of(Holder source) {
       return (Waiting) Objects.requireNonNull(source.causelineHeld());
     }
@@ -76,6 +109,9 @@ public final class ReactorHooks {
   private static final class Draining {
     @Nullable Waiting source;
     @Nullable Completion tuple;
+
+    /** The pasts with which sources have failed, on any thread. */
+    final AtomicReference<@Nullable Completion> failures = new AtomicReference<>();
 
     static Draining of(Holder zip) {
       return (Draining) Objects.requireNonNull(zip.causelineHeld());
@@ -176,6 +212,42 @@ public final class ReactorHooks {
       Completion tuple = draining.tuple;
       draining.tuple = null;
       Results.take(tuple);
+    }
+  }
+
+  @Hook(in = ZIPPED, method = "onComplete")
+  public static final class EndZipped {
+    @OnMethodEnter
+    public static void enter(@This Holder source) {
+      Waiting.of(source).end = Results.ownPast();
+    }
+  }
+
+  /** The loop ends it at the first source that has ended and has no element left. */
+  @Hook(in = ZIP, method = "drain", at = "onComplete")
+  public static final class EndZip {
+    @OnMethodEnter
+    public static void enter(@This Holder zip) {
+      Waiting source = Draining.of(zip).source;
+      Results.take(source == null ? null : source.end);
+    }
+  }
+
+  @Hook(in = ZIPPED, method = "onError")
+  public static final class FailZipped {
+    @OnMethodEnter
+    public static void enter(@FieldValue("parent") Holder zip) {
+      Completion own = Results.ownPast();
+      Draining.of(zip).failures.updateAndGet(earlier -> Completion.both(own, earlier));
+    }
+  }
+
+  /** Another source's thread may be in the loop, and find the failure. */
+  @Hook(in = ZIP, method = "drain", at = "onError")
+  public static final class FailZip {
+    @OnMethodEnter
+    public static void enter(@This Holder zip) {
+      Results.take(Draining.of(zip).failures.get());
     }
   }
 

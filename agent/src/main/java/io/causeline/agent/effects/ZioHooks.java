@@ -1,5 +1,6 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Loaders;
@@ -77,6 +78,11 @@ public final class ZioHooks {
     @OnMethodEnter
     public static void enter(@This Holder result, @MethodName String method) {
       Fiber fiber = Fiber.running();
+      if (fiber != null && method.equals("cause")) {
+        Completion by = result.causelineHeld() instanceof Completion past ? past : null;
+        fiber.cancelledBy = Folds.shorten(Completion.both(by, fiber.cancelledBy), null);
+        fiber.isInterrupted = true;
+      }
       if (fiber == null || !method.equals("effect")) {
         Results.takeFrom(result);
       } else if (fiber.awaitedSide != null) {
@@ -104,8 +110,12 @@ public final class ZioHooks {
   @Hook(in = FIBER, method = "setExitValue")
   public static final class EndZioFiber {
     @OnMethodEnter
-    public static void enter(@This Holder fiber) {
-      Fiber.of(fiber).finish();
+    public static void enter(@This Holder held, @Argument(0) Object exit) {
+      Fiber fiber = Fiber.of(held);
+      if (fiber.isInterrupted && Reflect.call(exit, "isInterruptedOnly").equals(true)) {
+        fiber.endAsInterrupted();
+      }
+      fiber.finish();
     }
   }
 

@@ -9,7 +9,6 @@ import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Waits;
 import io.causeline.agent.trace.tasks.GuavaFutures;
 import io.causeline.agent.trace.tasks.GuestTask;
-import io.causeline.agent.trace.tasks.PeriodicRuns;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -242,7 +241,7 @@ public final class GuavaHooks {
   public static final class RunInSequence {
     @OnMethodEnter
     public static GuestTask enter(@Argument(0) Object task, @FieldValue("this$0") Object executor) {
-      return GuestTask.begin(Tasks.takeBack(executor, task), task, PeriodicRuns.of(executor));
+      return GuestTask.beginInSequence(executor, task);
     }
 
     @OnMethodExit(onThrow = true)

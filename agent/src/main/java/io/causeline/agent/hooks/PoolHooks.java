@@ -1,5 +1,7 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Pools;
@@ -53,6 +55,21 @@ public final class PoolHooks {
     @OnMethodEnter
     public static void enter(@FieldValue("pool") Object pool) {
       Pools.serve(pool);
+      OneThread tasks = OneThread.of(pool);
+      if (tasks != null) {
+        Frames.withLane().employer = new Frames.Employer(true, tasks);
+      }
+    }
+  }
+
+  /** Without such a limit it adds a thread while a task blocks, and the next overtakes that. */
+  @Hook(in = FORK_POOL, method = Hook.CONSTRUCTOR, arity = 10)
+  public static final class NewForkPool {
+    @OnMethodExit
+    public static void exit(@This Object pool, @Argument(0) int threads, @Argument(5) int most) {
+      if (Math.max(threads, most) == 1 && !Framework.owns(pool.getClass())) {
+        OneThread.registerForkJoin(pool);
+      }
     }
   }
 

@@ -68,7 +68,7 @@ public final class TaskHooks {
     @OnMethodExit
     public static void exit(@This Object pool, @Argument(1) int threads) {
       if (threads == 1) {
-        OneThread.registerSerial(pool);
+        var unused = OneThread.ofSerial(pool);
       }
     }
   }

@@ -131,7 +131,8 @@ enum Graft {
       "reactor.core.publisher.BlockingOptionalMonoSubscriber",
       "reactor.core.publisher.BlockingSingleSubscriber",
       "reactor.core.publisher.FluxZip$ZipCoordinator",
-      "reactor.core.publisher.FluxZip$ZipInner"),
+      "reactor.core.publisher.FluxZip$ZipInner",
+      "reactor.core.scheduler.BoundedElasticThreadPerTaskScheduler$SchedulerTask"),
   KAFKA(
       Holder.class,
       "org.apache.kafka.clients.producer.KafkaProducer",

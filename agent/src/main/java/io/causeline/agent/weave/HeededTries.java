@@ -1,5 +1,7 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.code.TryAnswers;
+import io.causeline.agent.trace.code.TryAnswers.Use;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.tasks.Looks;
 import java.lang.instrument.Instrumentation;
@@ -7,14 +9,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Makes each try to complete or cancel a future tell {@link Looks}, if its caller tests or keeps
- * the answer, in the code that is on no list. A hook on the future could not tell whether it does.
+ * Makes each try to complete or cancel a future tell {@link Looks}, if its caller tests, keeps or
+ * returns the answer, in the code that is on no list. A hook on the future could not tell whether it does.
  */
 public final class HeededTries extends Transformer {
   private static final Set<String> TRIES =
@@ -24,10 +25,9 @@ public final class HeededTries extends Transformer {
           "tryComplete(Lscala/util/Try;)Z",
           "complete(Ljava/lang/Object;)Z",
           "completeExceptionally(Ljava/lang/Throwable;)Z",
+          "set(Ljava/lang/Object;)Z",
+          "setException(Ljava/lang/Throwable;)Z",
           "cancel(Z)Z");
-
-  private static final Set<Integer> USES =
-      Set.of(Opcodes.IFEQ, Opcodes.IFNE, Opcodes.ISTORE, Opcodes.PUTFIELD);
 
   private HeededTries() {}
 
@@ -41,19 +41,13 @@ public final class HeededTries extends Transformer {
       @Nullable ClassLoader loader, String name, @Nullable Class<?> redefined, byte[] bytes) {
     return loader == null || Libraries.isListed(name.replace('/', '.'))
         ? null
-        : CallMarks.weave(bytes, HeededTries::isFuture, TRIES, HeededTries::mark);
-  }
-
-  private static boolean isFuture(String owner) {
-    return owner.startsWith("java/util/concurrent/") || owner.equals("scala/concurrent/Promise");
+        // Any class may be a future's subclass.
+        : CallMarks.weave(bytes, owner -> true, TRIES, HeededTries::mark);
   }
 
   private static void mark(MethodNode method, MethodInsnNode call) {
-    AbstractInsnNode next = call.getNext();
-    while (next.getOpcode() < 0) {
-      next = next.getNext();
-    }
-    if (USES.contains(next.getOpcode()) && call.getOpcode() != Opcodes.INVOKESTATIC) {
+    Use use = TryAnswers.useOf(method, call);
+    if (use != Use.IGNORED && call.getOpcode() != Opcodes.INVOKESTATIC) {
       String argument = call.desc.equals("(Z)Z") ? "Z" : "Ljava/lang/Object;";
       method.instructions.insertBefore(call, new InsnNode(Opcodes.DUP2));
       method.instructions.insert(
@@ -61,7 +55,7 @@ public final class HeededTries extends Transformer {
           new MethodInsnNode(
               Opcodes.INVOKESTATIC,
               Type.getInternalName(Looks.class),
-              "afterTry",
+              use == Use.RETURNED ? "beforeReturningTry" : "afterTry",
               "(Ljava/lang/Object;" + argument + "Z)Z",
               false));
       method.maxStack += 2;

@@ -43,7 +43,7 @@ enum SharedAccess {
 
   /** A subclass hides whose method it is, so a name is enough. A wrong match only costs time. */
   static @Nullable SharedAccess of(MethodInsnNode call) {
-    boolean isQueue = call.owner.endsWith("Queue") || call.owner.endsWith("Deque");
+    boolean isQueue = call.owner.matches(".*(Queue|Deque|/CopyOnWriteArrayList)");
     boolean isJdks = call.owner.startsWith("java/") || call.owner.startsWith("scala/");
     boolean mayShare =
         isQueue
@@ -82,6 +82,6 @@ enum SharedAccess {
    */
   static boolean isConcurrent(String type) {
     return type.startsWith("java/util/concurrent/")
-        && type.matches(".*/(atomic/.*|locks/.*|.*Latch|Semaphore|.*Queue|.*Deque)");
+        && type.matches(".*/(atomic/.*|locks/.*|.*Latch|Semaphore|.*Queue|.*Deque|CopyOnWriteArrayList)");
   }
 }

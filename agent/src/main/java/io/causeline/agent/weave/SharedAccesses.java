@@ -191,7 +191,12 @@ final class SharedAccesses {
     return (field.getOpcode() == Opcodes.GETFIELD || field.getOpcode() == Opcodes.PUTFIELD)
         && (field.owner.equals(type.name)
             ? sharedFields.contains(field.name)
-            : holdsResult(field.desc));
+            : holdsResult(field.desc) || setsFlag(field));
+  }
+
+  /** One part of an operator may open another's gate. Its class does not show what is volatile. */
+  private boolean setsFlag(FieldInsnNode field) {
+    return signalsDirectly && field.getOpcode() == Opcodes.PUTFIELD && field.desc.equals("Z");
   }
 
   /** An operator may leave an element in a plain field, for another source's thread to find. */

@@ -42,6 +42,10 @@ public final class Signs {
   private static final String STORED_FSM = "persistence.fsm.PersistentFSMBase$$anonfun$";
   private static final String UNHANDLED = "$$handleEventDefault$1";
 
+  /** It has workers and tasks only from JDK 21 on. */
+  private static final String VIRTUAL_ELASTIC =
+      "reactor.core.scheduler.BoundedElasticThreadPerTaskScheduler";
+
   /** Only the streams of Pekko 2 have this. */
   private static final String BATCHES = "stream.impl.fusing.ActorGraphInterpreter$OnNextBatch";
 
@@ -152,6 +156,7 @@ public final class Signs {
                   "zio.Scope$ReleaseMap$unsafe$$anon$3",
                   "zio.Scope$Running !zio.Scope$ReleaseMap$unsafe$$anon$7"),
               entry("reactor.", "reactor.core.publisher.Flux"),
+              entry(VIRTUAL_ELASTIC + "$", VIRTUAL_ELASTIC + "$SingleThreadExecutorWorker"),
               entry("io.reactivex.", "io.reactivex.Scheduler"),
               entry("io.reactivex.rxjava3.", "io.reactivex.rxjava3.core.Scheduler"),
               entry("kotlin.", "kotlin.coroutines.Continuation"),

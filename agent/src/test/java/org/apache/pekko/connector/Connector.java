@@ -1,6 +1,5 @@
 package org.apache.pekko.connector;
 
-import java.util.concurrent.Future;
 import org.apache.pekko.Done;
 import org.apache.pekko.actor.AbstractActor;
 import org.apache.pekko.actor.ActorRef;
@@ -22,15 +21,5 @@ public final class Connector extends AbstractActor {
             })
         .match(Done.class, done -> asker.tell(held, getSelf()))
         .build();
-  }
-
-  /** Looks at a future or a thread for the framework's own ends, which orders nothing. */
-  public static boolean peek(Object work) {
-    if (work instanceof Thread thread) {
-      return !thread.isAlive();
-    }
-    return work instanceof Future<?> future
-        ? future.isDone()
-        : ((scala.concurrent.Future<?>) work).isCompleted();
   }
 }

@@ -299,9 +299,13 @@ public final class Forecast {
   }
 
   static ClassNode parse(Class<?> type) throws IOException {
+    return parse(type, ClassReader.SKIP_DEBUG);
+  }
+
+  static ClassNode parse(Class<?> type, int skipped) throws IOException {
     try (InputStream file = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
       ClassNode parsed = new ClassNode();
-      new ClassReader(file).accept(parsed, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+      new ClassReader(file).accept(parsed, skipped | ClassReader.SKIP_FRAMES);
       return parsed;
     }
   }

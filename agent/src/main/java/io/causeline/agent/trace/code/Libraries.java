@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.code;
 
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.recorder.fields.Supertypes;
@@ -81,12 +82,13 @@ public final class Libraries {
   /** Whether it is part of a listed library's pools, which are not the JDK's and have no hooks. */
   public static boolean hasOwnPools(String className) {
     return className.startsWith("org.eclipse.jetty.util.thread.")
-        || className.startsWith("io.netty.util.concurrent.");
+        || className.startsWith("io.netty.util.concurrent.")
+        || className.startsWith("kotlinx.coroutines.");
   }
 
-  /** Whether such a pool promises to run all its tasks in order. */
-  public static boolean keepsOrder(Class<?> executor) {
-    return KEEPS_ORDER.get(executor);
+  /** Whether such a pool runs all its tasks in order, and is none that a group shares out. */
+  public static boolean keepsOrder(Object executor) {
+    return KEEPS_ORDER.get(executor.getClass()) && Reflect.callNullable(executor, "parent") == null;
   }
 
   public static boolean hasFibers(String className) {

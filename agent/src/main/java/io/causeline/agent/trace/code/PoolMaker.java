@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.code;
 
+import java.util.concurrent.ForkJoinPool;
 import io.causeline.agent.trace.Framework;
 import java.lang.StackWalker.StackFrame;
 import java.lang.ref.WeakReference;
@@ -35,7 +36,7 @@ public final class PoolMaker {
           entry("(zio|cats|io\\.smallrye)\\..*|monix\\..*\\.Defaults\\$", Order.NONE));
 
   private static final Set<Class<?>> FACTORIES =
-      Set.of(Executors.class, ThreadPoolExecutor.class, ScheduledThreadPoolExecutor.class);
+      Set.of(Executors.class, ThreadPoolExecutor.class, ScheduledThreadPoolExecutor.class, ForkJoinPool.class);
 
   /** What else can lie between a constructor and the code that wants the pool. */
   private static final Pattern BETWEEN =

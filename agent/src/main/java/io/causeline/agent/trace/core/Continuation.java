@@ -103,6 +103,9 @@ public final class Continuation {
   /** Whether it has handed its input on unchanged, which makes it transport. */
   private boolean passedOn;
 
+  /** Whether it is the framework's, and has sent the application's function on without calling it. */
+  private boolean onlyPipes;
+
   /** The ends of the application's callbacks that have run inside this one, a library's. */
   private @Nullable Completion ranInside;
 
@@ -167,7 +170,7 @@ public final class Continuation {
       run.enter(setUp, received);
     }
     OneThread executor = frame.stack.oneThread;
-    if (executor != null && run.isApplications()) {
+    if (executor != null && run.takesTurn()) {
       executor.begin(frame);
     }
     return frame;
@@ -302,7 +305,7 @@ public final class Continuation {
   }
 
   private @Nullable Completion pastForCaller() {
-    if (!callsApplication()) {
+    if (!callsApplication() || onlyPipes) {
       return ranInside;
     } else if (zipped != null && !open && !frame.isOnOwnStrand()) {
       // The callback of the earlier future only keeps its value.
@@ -336,6 +339,11 @@ public final class Continuation {
    */
   public boolean mayPassOn(boolean adapted) {
     return !holdsReply || adapted || !isApplications();
+  }
+
+  /** Notes that it sends a value which an actor will adapt in a later step. */
+  void notePiping() {
+    onlyPipes = function != null && Framework.owns(function.getClass());
   }
 
   /** Notes that it passes the payload on, and says whether that has all of this run's inputs. */
@@ -605,6 +613,7 @@ public final class Continuation {
       holdsReply = false;
       bare = false;
       ranInside = null;
+      onlyPipes = false;
       witness = null;
       task = null;
       librarysTask = null;
@@ -624,6 +633,15 @@ public final class Continuation {
   /** True also for a task, and where no continuation is running. */
   public boolean isApplications() {
     return function == null || Authors.isApplication(function);
+  }
+
+  /**
+   * Whether it follows the other tasks of an executor with one thread. A store's plugin serves
+   * every persistent actor, by default on one thread, and orders none of them.
+   */
+  boolean takesTurn() {
+    return isApplications()
+        && !(setUp != null && setUp.owner instanceof TracedActor owner && owner.isStore);
   }
 
   /** An application's callback receives a reply even if it does nothing with it. */

@@ -529,6 +529,9 @@ public final class Frame extends OwnCarrier {
       content = MessageClasses.unwrap(timed);
     }
     boolean adapted = kind == Kind.ADAPTER;
+    if (adapted) {
+      continuation.notePiping();
+    }
     boolean applications = MessageClasses.isApplications(content);
     if (adapted && !passesOn(content, true) && !MessageClasses.isDeclared(content)) {
       // A future's failure or plain value: only the message made from it has a useful name.

@@ -404,7 +404,7 @@ public final class Frames extends PersistenceLane {
 
   /** Tells the thread's executor that a frame is ending, which is not an actor's. */
   public void noteEnd(Frame frame) {
-    if (oneThread != null && frame.continuation.isApplications()) {
+    if (oneThread != null && frame.continuation.takesTurn()) {
       oneThread.end(frame);
     }
     if (pool != null) {

@@ -33,7 +33,7 @@ public final class OneThread {
   /** Whether it is unknown if the running task is promised to follow the earlier ones. */
   private boolean isInDoubt;
 
-  /** A pool with such a queue never grows past its core. */
+  /** A pool with such a queue never grows past its core, or past one thread if it has none. */
   private final boolean hasEndlessQueue;
 
   /** Sends that come after all tasks that have ended. */
@@ -77,9 +77,17 @@ public final class OneThread {
     BY_WORKER.update(other, none -> tasks);
   }
 
-  /** Notes a dispatcher's pool that is not the JDK's, and has one thread. */
-  public static void registerSerial(Object pool) {
-    BY_EXECUTOR.update(pool, none -> new OneThread(null, true));
+  /** For an executor that is not the JDK's, and promises to run one task after the other. */
+  public static OneThread ofSerial(Object executor) {
+    OneThread known = of(executor);
+    return known != null
+        ? known
+        : Objects.requireNonNull(BY_EXECUTOR.update(executor, none -> new OneThread(null, true)));
+  }
+
+  /** Notes a fork-join pool that can have only one thread. */
+  public static void registerForkJoin(Object pool) {
+    register(pool, true);
   }
 
   /** Notes the thread of a new {@code java.util.Timer}. */
@@ -112,7 +120,7 @@ public final class OneThread {
 
   /** Whether its pool has one thread at most, as it is set now. */
   public boolean isAlone(ThreadPoolExecutor pool) {
-    return pool.getMaximumPoolSize() == 1 || (pool.getCorePoolSize() == 1 && hasEndlessQueue);
+    return pool.getMaximumPoolSize() == 1 || (pool.getCorePoolSize() <= 1 && hasEndlessQueue);
   }
 
   /** The tasks that this one follows, if there are any. Call it as the task begins. */

@@ -1,5 +1,9 @@
 package io.causeline.agent.trace.core;
 
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.code.Whose;
+import java.util.List;
+import java.util.Optional;
 import io.causeline.agent.trace.Ticks;
 import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Libraries;
@@ -13,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Threads {
   /** A thread begins its task only when it first needs a frame, but its time runs from here. */
   private record Started(SetUp setUp, int tick, @Nullable Object task) {}
+
+  /** The platform's code that starts threads for one process or stream, and has no pool. */
+  private static final List<String> FOR_THEIR_CALLERS =
+      List.of("scala.sys.process.", "java.util.stream.");
 
   private Threads() {}
 
@@ -62,7 +70,12 @@ public final class Threads {
   /** Null for a known pool, whose thread is no task of whoever happened to need it first. */
   private static @Nullable Class<?> starter() {
     return Callers.walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
-        .map(StackFrame::getDeclaringClass)
+        .<Class<?>>map(StackFrame::getDeclaringClass)
+        .flatMap(
+            type ->
+                Framework.startsWithAny(type.getName(), FOR_THEIR_CALLERS)
+                    ? Callers.first(caller -> Whose.of(caller) != Whose.LISTED)
+                    : Optional.of(type))
         .filter(TaskOrigins::isApplicationsCode)
         .filter(type -> !Libraries.hasFibers(type.getName()))
         .orElse(null);
@@ -73,8 +86,6 @@ public final class Threads {
     return name.startsWith("java.lang.Thread")
         || frame.getDeclaringClass() == Threads.class
         || name.startsWith("io.causeline.agent.hooks.")
-        // These are no pool's: each serves one process, for whoever has started that.
-        || name.startsWith("scala.sys.process.")
         || (Thread.class.isAssignableFrom(frame.getDeclaringClass())
             && frame.getMethodName().equals("start"));
   }

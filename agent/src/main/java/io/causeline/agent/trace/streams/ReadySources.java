@@ -1,5 +1,13 @@
 package io.causeline.agent.trace.streams;
 
+import io.causeline.agent.trace.core.Continuation;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Outcomes;
@@ -17,13 +25,39 @@ public final class ReadySources {
   /** Notes that the thread makes a source of this future, or with null, has done so. */
   public static void makeFrom(@Nullable Object future) {
     FUTURE.set(future);
+    // The element takes the completion along, so a maker that is no stream does not come after it.
+    Frame frame = Frames.current().top();
+    frame.takeResultFrom(future);
+    if (future != null && (StreamStage.running() != null || !hasElement(future))) {
+      frame.takeResultFrom(null);
+    }
+  }
+
+  private static boolean hasElement(Object future) {
+    Object result = future instanceof Noted ? Reflect.orNull(Reflect.call(future, "value")) : null;
+    return result != null
+        && !MessageClasses.isFailure(result)
+        && Reflect.callNullable(result, "value") != null;
   }
 
   /** Notes a new source of one element. */
   public static void made(Holder source) {
     Object future = FUTURE.get();
     if (future != null) {
-      source.causelineHold(Outcomes.of(future));
+      Frame maker = Frames.current().top();
+      Completion read = maker.resultFrom() == future && maker.isRecorded() ? readApart(future) : null;
+      source.causelineHold(Completion.both(read, Outcomes.of(future)));
+    }
+  }
+
+  /** An ask's reply is still received, as by a callback. */
+  private static @Nullable Completion readApart(Object future) {
+    Frame reader = Continuation.begin(SetUp.callback());
+    try {
+      Waits.read(future);
+      return reader.continuation.pastUnlessOpen() == null ? reader.pastSoFar() : null;
+    } finally {
+      Continuation.end(reader);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.core.OneThread;
+import io.causeline.agent.trace.core.Callback;
+import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.LibraryTasks;
@@ -10,7 +13,6 @@ import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.trace.core.SetUp;
 import java.lang.ref.WeakReference;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -27,18 +29,20 @@ public final class GivenTask implements Runnable, Callable<Object> {
   private static final IdentityTable<Note> NOTES = new IdentityTable<>();
 
   /** For a task that has had several givers. */
-  private static final Note SHARED = new Note(null, 0, new WeakReference<>(null), null);
+  private static final Note SHARED = new Note(null, 0, new WeakReference<>(null), null, null);
 
   /**
-   * @param setUp null if the giver had no past
+   * @param setUp null if the giver had no past, or if the task is a future's
    * @param turn the giver's
    * @param runs null unless the task is periodic
+   * @param promised null unless the executor is known to keep all its tasks in order
    */
   private record Note(
       @Nullable SetUp setUp,
       long turn,
       WeakReference<Object> executor,
-      @Nullable PeriodicRuns runs) {}
+      @Nullable PeriodicRuns runs,
+      @Nullable OneThread promised) {}
 
   private final Object task;
   private final Note note;
@@ -47,6 +51,7 @@ public final class GivenTask implements Runnable, Callable<Object> {
   private final @Nullable LoneThread lone;
 
   private @Nullable PeriodicRuns runs;
+  private @Nullable OneThread outerOrder;
 
   private GivenTask(Object task, Note note, @Nullable LoneThread lone) {
     this.task = task;
@@ -58,7 +63,7 @@ public final class GivenTask implements Runnable, Callable<Object> {
   public static void give(Object executor, @Nullable Object task, boolean isPeriodic) {
     try {
       if (task != null
-          && isOwn(task)
+          && isFollowed(task)
           && executor instanceof Executor
           && Whose.of(executor.getClass()) != Whose.OWN) {
         note(executor, task, isPeriodic);
@@ -68,16 +73,24 @@ public final class GivenTask implements Runnable, Callable<Object> {
     }
   }
 
-  private static boolean isOwn(Object task) {
-    return Whose.of(LibraryTasks.unwrap(task).getClass()) == Whose.OWN;
+  private static boolean isFollowed(Object task) {
+    return isFutures(task) || Whose.of(LibraryTasks.unwrap(task).getClass()) == Whose.OWN;
+  }
+
+  /** Such a task has its set-up already, and lacks only the order of its executor. */
+  private static boolean isFutures(Object task) {
+    return task instanceof Callback || task instanceof AsynchronousCompletionTask;
   }
 
   private static void note(Object executor, Object task, boolean isPeriodic) {
+    OneThread promised = Libraries.keepsOrder(executor) ? OneThread.ofSerial(executor) : null;
+    if (promised == null && isFutures(task)) {
+      return;
+    }
     SetUp setUp = Tasks.setUp(task);
     long turn = setUp == null ? 0 : Frames.current().top().turn();
-    Note given =
-        new Note(
-            setUp, turn, new WeakReference<>(executor), isPeriodic ? new PeriodicRuns() : null);
+    PeriodicRuns runs = isPeriodic ? new PeriodicRuns() : null;
+    Note given = new Note(setUp, turn, new WeakReference<>(executor), runs, promised);
     NOTES.update(task, old -> old == null ? given : isSameGiving(old, given) ? old : SHARED);
   }
 
@@ -99,7 +112,6 @@ public final class GivenTask implements Runnable, Callable<Object> {
     Note note = NOTES.get(task);
     Frame top = Frames.current().top();
     if (note == null
-        || (note.setUp == null && note != SHARED)
         || note.turn == top.turn()
         || top.continuation.task == task
         || top.traced != null) {
@@ -107,12 +119,18 @@ public final class GivenTask implements Runnable, Callable<Object> {
     }
     Object executor = note.executor.get();
     boolean hasSeveral = executor != null && TaskLoop.noteThreadOf(executor);
-    return new GivenTask(task, note, hasSeveral ? null : lone);
+    // A root's task can be part of the loop's own strand, if that has the right order.
+    boolean isLoops =
+        note.setUp == null
+            && note != SHARED
+            && note.promised == null
+            && (!hasSeveral || lone == null);
+    return isLoops ? task : new GivenTask(task, note, hasSeveral ? null : lone);
   }
 
   /** False if {@link #inPlaceOf} would surely give the task back. */
   static boolean mayBeOne(Object task) {
-    return !NOTES.isEmpty() && isOwn(task);
+    return !NOTES.isEmpty() && isFollowed(task);
   }
 
   @Override
@@ -135,15 +153,23 @@ public final class GivenTask implements Runnable, Callable<Object> {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private @Nullable Frame begin() {
     try {
-      SetUp setUp = Objects.requireNonNullElseGet(note.setUp, SetUp::unknown);
       // Whoever joins the thread comes after all its tasks.
       Pools.serve(Thread.currentThread());
-      Frame frame = Continuation.beginTask(setUp, task);
-      Object executor = note.executor.get();
-      boolean isPromised = executor != null && Libraries.keepsOrder(executor.getClass());
-      runs = note.runs == null && lone != null ? lone.runsOf(setUp, isPromised) : note.runs;
+      Frames stack = Frames.current();
+      outerOrder = stack.oneThread;
+      stack.oneThread = note.promised;
+      if (isFutures(task)) {
+        return null;
+      }
+      SetUp setUp = note == SHARED ? SetUp.unknown() : note.setUp;
+      Frame frame = GuestTask.enter(setUp, task);
+      runs = note.runs;
+      if (runs == null && lone != null && setUp != null && note.promised == null) {
+        runs = lone.runsOf(setUp);
+      }
       if (runs != null) {
         runs.begin();
       }
@@ -168,6 +194,7 @@ public final class GivenTask implements Runnable, Callable<Object> {
         }
       } finally {
         Continuation.end(frame);
+        Frames.current().oneThread = outerOrder;
       }
     } catch (Throwable failure) {
       Frames.hookFailed(failure);

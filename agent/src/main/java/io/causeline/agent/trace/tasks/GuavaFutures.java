@@ -148,9 +148,14 @@ public final class GuavaFutures {
   /** Notes that the running code has found a future done. */
   public static void look(Noted future) {
     if (Looks.counts(future)) {
-      var unused = completionOf(future);
-      Looks.follow(future);
+      follow(future);
     }
+  }
+
+  /** The same, if the look is known to count. */
+  static void follow(Noted future) {
+    var unused = completionOf(future);
+    Looks.follow(future);
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.OneThread;
+import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
@@ -14,6 +17,9 @@ public final class GuestTask {
 
   private final Frame frame;
   private final @Nullable PeriodicRuns runs;
+
+  /** Whether the thread has {@link Frames#oneThread} only for this run. */
+  private boolean setsOrder;
 
   private GuestTask(Frame frame, @Nullable PeriodicRuns runs) {
     this.frame = frame;
@@ -32,18 +38,46 @@ public final class GuestTask {
     return given == null ? null : begin(given instanceof SetUp setUp ? setUp : null, task, null);
   }
 
+  /** Enters a run of a task that has passed {@link #give}, after those of its worker if any. */
+  public static GuestTask beginInWorker(Holder given, Object task, @Nullable Object worker) {
+    SetUp setUp = given.causelineHeld() instanceof SetUp held ? held : null;
+    return begin(setUp, task, PeriodicRuns.of(worker == null ? given : worker));
+  }
+
+  /** Enters the next run of an executor that keeps its tasks in order on other executors' threads. */
+  public static GuestTask beginInSequence(Object executor, Object task) {
+    // A future's task runs its callback in a frame of its own, which only this orders.
+    Frames stack = Frames.current();
+    boolean setsOrder = stack.oneThread == null;
+    if (setsOrder) {
+      stack.oneThread = OneThread.ofSerial(executor);
+    }
+    GuestTask run = begin(Tasks.takeBack(executor, task), task, PeriodicRuns.of(executor));
+    run.setsOrder = setsOrder;
+    return run;
+  }
+
   /**
    * Enters the run.
    *
    * @param setUp null if its giver had no past
    * @param runs the earlier tasks that it comes after, if any
    */
-  public static GuestTask begin(@Nullable SetUp setUp, Object task, @Nullable PeriodicRuns runs) {
-    Frame frame =
-        setUp == null
-            ? Frame.beginRoot(Thread.currentThread().getName())
-            : Continuation.beginTask(setUp, task);
+  private static GuestTask begin(@Nullable SetUp setUp, Object task, @Nullable PeriodicRuns runs) {
+    Frame frame = enter(setUp, task);
     return new GuestTask(frame, runs == null ? null : runs.begin());
+  }
+
+  /** Begins a task's frame, which follows the earlier tasks if its executor has one thread. */
+  static Frame enter(@Nullable SetUp setUp, Object task) {
+    if (setUp != null) {
+      return Continuation.beginTask(setUp, task);
+    }
+    Frame root = Frame.beginRoot(Thread.currentThread().getName());
+    if (root.stack.oneThread != null && !TaskOrigins.isLibrarys(task)) {
+      root.stack.oneThread.begin(root);
+    }
+    return root;
   }
 
   public static void end(@Nullable GuestTask run) {
@@ -56,6 +90,9 @@ public final class GuestTask {
       }
     } finally {
       Continuation.endCallback(run.frame);
+      if (run.setsOrder) {
+        run.frame.stack.oneThread = null;
+      }
     }
   }
 }

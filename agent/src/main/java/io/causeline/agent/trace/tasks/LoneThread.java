@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * their order against all else on that thread is unknown.
  */
 final class LoneThread {
-  private static final Object ANYBODY = new Object();
-
   /** The actor that has given the latest tasks, or else the turn. */
   private Object giver = 0L;
 
@@ -28,14 +26,10 @@ final class LoneThread {
   /** What the loop's own frame was last told to follow. */
   private @Nullable Completion toldLoop;
 
-  /**
-   * The earlier tasks that one with this set-up surely follows.
-   *
-   * @param isPromised whether it was given to an executor that is known to keep its tasks in order
-   */
-  PeriodicRuns runsOf(SetUp setUp, boolean isPromised) {
-    Object next = isPromised ? ANYBODY : setUp.owner == null ? (Object) setUp.turn : setUp.owner;
-    if (!next.equals(giver) || !(isPromised || Stamp.isRecord(setUp.record))) {
+  /** The earlier tasks that one with this set-up surely follows. */
+  PeriodicRuns runsOf(SetUp setUp) {
+    Object next = setUp.owner == null ? (Object) setUp.turn : setUp.owner;
+    if (!next.equals(giver) || !Stamp.isRecord(setUp.record)) {
       giver = next;
       givers = new PeriodicRuns();
       others = ended;

@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.code.TryAnswers;
+import io.causeline.agent.trace.code.TryAnswers.Use;
+import java.util.concurrent.Future;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.Callers;
@@ -69,24 +72,49 @@ public final class Looks {
 
   /** Only woven code calls this. A try to complete a future has found it done if it has failed. */
   public static boolean afterTry(Object future, @Nullable Object unused, boolean succeeded) {
-    try {
-      boolean isFollowed =
-          future instanceof CompletableFuture
-              || future instanceof FutureTask
-              || future instanceof ForkJoinTask
-              || (future instanceof AtomicReference && future instanceof Noted);
-      if (!succeeded && isFollowed && mayAddToPast(future)) {
-        follow(future);
-      }
-    } catch (Throwable failure) {
-      Frames.hookFailed(failure);
-    }
-    return succeeded;
+    return succeeded || lost(future, false);
   }
 
   /** The same for a try to cancel it. */
   public static boolean afterTry(Object future, boolean unused, boolean succeeded) {
-    return afterTry(future, null, succeeded);
+    return succeeded || lost(future, false);
+  }
+
+  /** The same as {@link #afterTry} where the answer is left to the method's caller. */
+  public static boolean beforeReturningTry(
+      Object future, @Nullable Object unused, boolean succeeded) {
+    return succeeded || lost(future, true);
+  }
+
+  public static boolean beforeReturningTry(Object future, boolean unused, boolean succeeded) {
+    return succeeded || lost(future, true);
+  }
+
+  /** Returns false, as the try has. */
+  private static boolean lost(Object future, boolean isReturned) {
+    try {
+      boolean isJdks =
+          future instanceof CompletableFuture
+              || future instanceof FutureTask
+              || future instanceof ForkJoinTask;
+      boolean isGuavas = !isJdks && future instanceof Future && future instanceof Noted;
+      boolean isScalas = future instanceof AtomicReference && future instanceof Noted;
+      // One of Guava's refuses a result while it waits for another future's.
+      if ((isJdks || isScalas || (isGuavas && Outcomes.isDone((Future<?>) future)))
+          && mayAddToPast(future)) {
+        Use use = isReturned ? TryAnswers.ofCallers() : Use.HEEDED;
+        if (use == Use.UNKNOWN) {
+          Waits.follow(Frames.current().top(), Completion.unknownNow());
+        } else if (use == Use.HEEDED && isGuavas) {
+          GuavaFutures.follow((Noted) future);
+        } else if (use == Use.HEEDED) {
+          follow(future);
+        }
+      }
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+    }
+    return false;
   }
 
   private static boolean mayAddToPast(Object future) {

@@ -23,7 +23,6 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
@@ -132,13 +131,19 @@ public final class Tasks {
     OneThread tasks = stack.employer.tasks();
     OneThread executor =
         tasks != null && tasks.isAlone((ThreadPoolExecutor) pool) ? tasks.queueOf(task) : null;
+    if (setUp == null) {
+      stack.rootsTask = task;
+    }
+    beginInTurn(stack, executor, setUp, task);
+  }
+
+  /** Begins a pool's task, after the earlier ones if its executor has one thread. */
+  private static void beginInTurn(
+      Frames stack, @Nullable OneThread executor, @Nullable SetUp setUp, Object task) {
     stack.oneThread = executor;
     if (setUp != null) {
       Continuation.beginTask(setUp, task);
-      return;
-    }
-    stack.rootsTask = task;
-    if (executor != null) {
+    } else if (executor != null) {
       executor.begin(Frames.current().top());
     }
   }
@@ -151,8 +156,7 @@ public final class Tasks {
     }
     OneThread tasks = stack.employer.tasks();
     if (tasks != null && TaskOrigins.originOfTask(task) != Origin.MAILBOX) {
-      stack.oneThread = tasks;
-      tasks.begin(Frames.current().top());
+      beginInTurn(stack, tasks, null, task);
     }
   }
 
@@ -214,6 +218,7 @@ public final class Tasks {
     Frames stack = Frames.listed();
     return stack != null
             && stack.ofWorker
+            && stack.employer == null
             && Outcomes.get(task) == null
             && stack.beginOutermostTask()
         ? stack
@@ -227,13 +232,17 @@ public final class Tasks {
     if (given && !(task instanceof ScheduledFuture)) {
       Outcomes.noted(task).causelineSwap(note, null);
     }
-    if (note instanceof SetUp setUp) {
+    Frames stack = Frames.withLane();
+    OneThread only = stack.ofWorker && stack.employer != null ? stack.employer.tasks() : null;
+    if (only != null && Frames.current().beginOutermostTask()) {
+      beginInTurn(stack, only.queueOf(task), note instanceof SetUp setUp ? setUp : null, task);
+      return stack;
+    } else if (note instanceof SetUp setUp) {
       return Continuation.beginTask(setUp, task);
+    } else if (stack.ofWorker && Frames.current().beginOutermostTask()) {
+      return stack;
     }
     Thread thread = Thread.currentThread();
-    if (thread instanceof ForkJoinWorkerThread && Frames.current().beginOutermostTask()) {
-      return Frames.current();
-    }
     return given || isForkedByALibrary(task) ? Frame.beginRoot(thread.getName()) : null;
   }
 
