@@ -1,13 +1,13 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.tasks.GuestTask;
-import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.OneThread;
+import io.causeline.agent.trace.tasks.GuestTask;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

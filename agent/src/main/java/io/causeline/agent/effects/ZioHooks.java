@@ -1,11 +1,11 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;

@@ -1,8 +1,8 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.trace.core.Waits;

@@ -1,8 +1,8 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.TryAnswers;
 import io.causeline.agent.trace.code.TryAnswers.Use;
-import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.tasks.Looks;
 import java.lang.instrument.Instrumentation;
 import java.util.Set;
@@ -15,7 +15,8 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Makes each try to complete or cancel a future tell {@link Looks}, if its caller tests, keeps or
- * returns the answer, in the code that is on no list. A hook on the future could not tell whether it does.
+ * returns the answer, in the code that is on no list. A hook on the future could not tell whether
+ * it does.
  */
 public final class HeededTries extends Transformer {
   private static final Set<String> TRIES =

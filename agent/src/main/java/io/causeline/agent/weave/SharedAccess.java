@@ -82,6 +82,7 @@ enum SharedAccess {
    */
   static boolean isConcurrent(String type) {
     return type.startsWith("java/util/concurrent/")
-        && type.matches(".*/(atomic/.*|locks/.*|.*Latch|Semaphore|.*Queue|.*Deque|CopyOnWriteArrayList)");
+        && type.matches(
+            ".*/(atomic/.*|locks/.*|.*Latch|Semaphore|.*Queue|.*Deque|CopyOnWriteArrayList)");
   }
 }

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.code;
 
-import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.fields.Supertypes;
 import java.util.List;
 

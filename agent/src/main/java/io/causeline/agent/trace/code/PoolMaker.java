@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.code;
 
-import java.util.concurrent.ForkJoinPool;
 import io.causeline.agent.trace.Framework;
 import java.lang.StackWalker.StackFrame;
 import java.lang.ref.WeakReference;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.regex.Pattern;
@@ -36,7 +36,11 @@ public final class PoolMaker {
           entry("(zio|cats|io\\.smallrye)\\..*|monix\\..*\\.Defaults\\$", Order.NONE));
 
   private static final Set<Class<?>> FACTORIES =
-      Set.of(Executors.class, ThreadPoolExecutor.class, ScheduledThreadPoolExecutor.class, ForkJoinPool.class);
+      Set.of(
+          Executors.class,
+          ThreadPoolExecutor.class,
+          ScheduledThreadPoolExecutor.class,
+          ForkJoinPool.class);
 
   /** What else can lie between a constructor and the code that wants the pool. */
   private static final Pattern BETWEEN =

@@ -49,7 +49,8 @@ public final class TryAnswers {
 
   public static Use useOf(MethodNode method, MethodInsnNode call) {
     AbstractInsnNode next = call.getNext();
-    for (int jumps = 0; next.getOpcode() < 0 || (next.getOpcode() == Opcodes.GOTO && jumps++ < 8); ) {
+    for (int jumps = 0;
+        next.getOpcode() < 0 || (next.getOpcode() == Opcodes.GOTO && jumps++ < 8); ) {
       next = next instanceof JumpInsnNode jump ? jump.label : next.getNext();
     }
     if (next.getOpcode() == Opcodes.IRETURN) {

@@ -103,7 +103,9 @@ public final class Continuation {
   /** Whether it has handed its input on unchanged, which makes it transport. */
   private boolean passedOn;
 
-  /** Whether it is the framework's, and has sent the application's function on without calling it. */
+  /**
+   * Whether it is the framework's, and has sent the application's function on without calling it.
+   */
   private boolean onlyPipes;
 
   /** The ends of the application's callbacks that have run inside this one, a library's. */

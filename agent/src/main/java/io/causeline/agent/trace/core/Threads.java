@@ -1,16 +1,16 @@
 package io.causeline.agent.trace.core;
 
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.code.Whose;
-import java.util.List;
-import java.util.Optional;
 import io.causeline.agent.trace.Ticks;
 import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.OwnCode;
 import io.causeline.agent.trace.code.TaskOrigins;
+import io.causeline.agent.trace.code.Whose;
 import io.causeline.recorder.BuiltIn;
 import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that the application starts is a task, and joining a thread is a wait. */

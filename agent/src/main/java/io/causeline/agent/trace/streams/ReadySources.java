@@ -1,16 +1,16 @@
 package io.causeline.agent.trace.streams;
 
-import io.causeline.agent.trace.core.Continuation;
-import io.causeline.agent.trace.core.SetUp;
-import io.causeline.agent.trace.core.Waits;
+import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.core.Completion;
+import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Outcomes;
+import io.causeline.agent.trace.core.SetUp;
+import io.causeline.agent.trace.core.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,8 @@ public final class ReadySources {
     Object future = FUTURE.get();
     if (future != null) {
       Frame maker = Frames.current().top();
-      Completion read = maker.resultFrom() == future && maker.isRecorded() ? readApart(future) : null;
+      Completion read =
+          maker.resultFrom() == future && maker.isRecorded() ? readApart(future) : null;
       source.causelineHold(Completion.both(read, Outcomes.of(future)));
     }
   }

@@ -1,19 +1,19 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.core.OneThread;
-import io.causeline.agent.trace.core.Callback;
-import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.code.Whose;
+import io.causeline.agent.trace.core.Callback;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.trace.core.SetUp;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 

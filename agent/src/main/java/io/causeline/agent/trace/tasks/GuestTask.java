@@ -1,11 +1,11 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.core.Frames;
-import io.causeline.agent.trace.core.OneThread;
-import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.core.Continuation;
 import io.causeline.agent.trace.core.Frame;
+import io.causeline.agent.trace.core.Frames;
+import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.SetUp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,9 @@ public final class GuestTask {
     return begin(setUp, task, PeriodicRuns.of(worker == null ? given : worker));
   }
 
-  /** Enters the next run of an executor that keeps its tasks in order on other executors' threads. */
+  /**
+   * Enters the next run of an executor that keeps its tasks in order on other executors' threads.
+   */
   public static GuestTask beginInSequence(Object executor, Object task) {
     // A future's task runs its callback in a frame of its own, which only this orders.
     Frames stack = Frames.current();

@@ -1,11 +1,10 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.code.TryAnswers;
-import io.causeline.agent.trace.code.TryAnswers.Use;
-import java.util.concurrent.Future;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.code.Callers;
+import io.causeline.agent.trace.code.TryAnswers;
+import io.causeline.agent.trace.code.TryAnswers.Use;
 import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Frame;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
