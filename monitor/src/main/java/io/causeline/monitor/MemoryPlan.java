@@ -69,6 +69,11 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return ofFreeHeap(0.06);
   }
 
+  /** For the frames that wait for slow peers. */
+  long frameBytes() {
+    return ofHeap(0.25);
+  }
+
   /** For trials, maps and suggestions, while they run. */
   long studyBytes() {
     return ofFreeHeap(0.3);

@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.api.Status;
 import io.causeline.engine.host.Phase;
 import io.causeline.ledger.Ledger;
@@ -47,6 +48,7 @@ final class RunningStages implements AutoCloseable {
 
   private final MonitorConfig config;
   private final MemoryPlan memory;
+  private final HeapPool pool;
   private final Counters counters;
   private final Workers workers;
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
@@ -68,6 +70,7 @@ final class RunningStages implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.memory = memory;
+    pool = memory.newPool();
     this.counters = counters;
     workers = new Workers(counters);
     try {
@@ -80,7 +83,7 @@ final class RunningStages implements AutoCloseable {
               RealMachine::monotonicMicros);
       PeerNetwork network =
           new PeerNetwork(
-              sockets, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
+              sockets, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), pool.share(HeapPool.Use.FRAMES_FOR_PEERS, memory.frameBytes()), counters);
       PeerLinks links = links(network);
       var around =
           new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
@@ -223,7 +226,7 @@ final class RunningStages implements AutoCloseable {
             config.logAge().toMillis() * 1_000,
             config.archiveBytesForBacklog()),
         memory.bufferBytes(),
-        memory.newPool());
+        pool);
   }
 
   private static PeerNetwork.Receiver receiver(Stages stages) {

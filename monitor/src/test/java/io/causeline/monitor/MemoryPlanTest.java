@@ -16,7 +16,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryPlanTest {
   private static final long GB = 1 << 30;
@@ -63,19 +62,6 @@ class MemoryPlanTest {
     }
   }
 
-  /** Those frames may take a quarter of the heap, of which the pool knows nothing. */
-  @Test
-  @ExpectedToFail(value = "frames-outside-the-pool", withExceptions = AssertionError.class)
-  void soCanTheyBesideTheFramesForASlowPeer() {
-    MemoryPlan plan = new MemoryPlan(GB, 64 * GB);
-    HeapPool pool = plan.newPool();
-    for (Use use : Use.values()) {
-      fill(pool.share(use, limit(use, plan)), use, plan, pool);
-    }
-
-    assertThat(pool.held() + GB / 4).isLessThan(GB);
-  }
-
   private static void fill(HeapPool.Share share, Use use, MemoryPlan plan, HeapPool pool) {
     if (use.kind != HeapPool.Kind.URGENT) {
       share.hold(share.roomWith(pool.heldBy(use)));
@@ -97,6 +83,7 @@ class MemoryPlanTest {
       case KEPT_CELLS -> plan.sliceBytes() / 16;
       case SNAPSHOTS -> plan.sliceBytes() / 2;
       case LATE_ROWS, SLICES_TO_ARCHIVE, SLICES_TO_COPY -> plan.sliceBytes() / 8;
+      case FRAMES_FOR_PEERS -> plan.frameBytes();
       case LINKING -> 5 * plan.sliceCellBytes();
       case CHECKPOINTS_TO_RESTORE -> 6 * plan.partitionBytes();
       case KEPT_SLICES -> plan.sliceBytes() * 5 / 4;

@@ -12,7 +12,7 @@ import java.util.Map;
  *   <li>{@link Kind#FIRM} uses cannot shrink without a loss. They are never refused, and their own
  *       limits add up to no more than {@link #FIRM_PART}.
  *   <li>{@link Kind#ELASTIC} uses wait or give way when they are full. They share what the firm
- *       ones leave of that part, and each is assured of a twentieth of its own limit besides.
+ *       ones leave of that part, and each is assured of 4% of its own limit besides.
  *   <li>{@link Kind#URGENT} work comes in pieces that cannot be divided, and checking stands still
  *       without it. {@link #URGENT_PART} is kept for it, which fits the largest piece.
  *   <li>The {@link Kind#CACHE} borrows all that the others do not hold, and gives it back.
@@ -24,7 +24,7 @@ import java.util.Map;
 public final class HeapPool {
   public static final double FIRM_PART = 0.6;
   public static final double URGENT_PART = 0.3;
-  private static final int ASSURED_PART_OF_LIMIT = 20;
+  private static final int ASSURED_PART_OF_LIMIT = 25;
 
   /** The cache stops short of the whole, since the others grow while it has yet to shrink. */
   private static final double CACHE_FILLS_TO = 0.85;
@@ -53,6 +53,7 @@ public final class HeapPool {
     SLICES_TO_ARCHIVE(Kind.ELASTIC),
     SLICES_TO_COPY(Kind.ELASTIC),
     RELAYED_BATCHES(Kind.ELASTIC),
+    FRAMES_FOR_PEERS(Kind.ELASTIC),
     MAIL_FOR_SLICES(Kind.ELASTIC),
     MAIL_FOR_KEYS(Kind.ELASTIC),
     FINDINGS(Kind.ELASTIC),

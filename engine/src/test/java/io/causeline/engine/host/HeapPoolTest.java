@@ -29,11 +29,11 @@ class HeapPoolTest {
   void whatOneHoldsIsNotOfferedToAnotherAndNoneIsLeftWithNothing() {
     keys.hold(300);
     searches.hold(220);
-    assertThat(snapshots.roomWith(0)).isEqualTo(110);
+    assertThat(snapshots.roomWith(0)).isEqualTo(104);
 
     keys.hold(600);
-    assertThat(snapshots.roomWith(0)).isEqualTo(10);
-    assertThat(searches.roomWith(220)).isEqualTo(20);
+    assertThat(snapshots.roomWith(0)).isEqualTo(8);
+    assertThat(searches.roomWith(220)).isEqualTo(16);
   }
 
   @Test

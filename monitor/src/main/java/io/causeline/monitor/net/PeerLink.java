@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class PeerLink extends ChannelInboundHandlerAdapter {
   static final long BACKLOG_BYTES_MAX = 128 << 20;
 
-  private static final long ALL_BACKLOGS_BYTES_MAX = Runtime.getRuntime().maxMemory() / 4;
   private static final long GATHER_MILLIS = 20;
   private static final long BACKED_UP_NANOS = 300_000_000;
   private static final int WRITE_BYTES = 128 << 10;
@@ -43,7 +42,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   private final Sockets sockets;
   private final EventLoop thread;
   private final Counters counters;
-  private final AtomicLong allBacklogBytes;
+  private final Backlogs all;
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Queue<Frame> ahead = new ConcurrentLinkedQueue<>();
   private final Queue<Frame> prompt = new ConcurrentLinkedQueue<>();
@@ -59,9 +58,9 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   private @Nullable Frame beingWritten;
   private int written;
 
-  PeerLink(Sockets sockets, Frame greeting, AtomicLong allBacklogBytes, Counters counters) {
+  PeerLink(Sockets sockets, Frame greeting, Backlogs all, Counters counters) {
     this.sockets = sockets;
-    this.allBacklogBytes = allBacklogBytes;
+    this.all = all;
     this.counters = counters;
     thread = sockets.nextNetworkThread();
     count(size(greeting));
@@ -158,7 +157,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
     long backlog = backlogBytes.get();
     return backlog < UNSENT.high()
         || (backlog + size <= BACKLOG_BYTES_MAX
-            && allBacklogBytes.get() + size <= ALL_BACKLOGS_BYTES_MAX);
+            && all.hasRoomFor(size));
   }
 
   private void wake(AtomicBoolean due, long delayMillis) {
@@ -237,7 +236,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
 
   /** Returns this link's backlog after the change. */
   private long count(long bytes) {
-    allBacklogBytes.addAndGet(bytes);
+    all.add(bytes);
     return backlogBytes.addAndGet(bytes);
   }
 

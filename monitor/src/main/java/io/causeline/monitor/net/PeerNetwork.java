@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.ledger.security.KnownAddresses;
 import io.causeline.ledger.security.Loopback;
 import io.causeline.monitor.peer.Counters;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +61,16 @@ public final class PeerNetwork {
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, String> releases = new ConcurrentHashMap<>();
   private final Set<String> greeted = ConcurrentHashMap.newKeySet();
-  private final AtomicLong allBacklogBytes = new AtomicLong();
+  private final Backlogs backlogs;
   private volatile List<String> members = List.of();
 
-  /** {@code resolver} runs host name look-ups, which may block. */
+  /**
+   * @param resolver runs host name look-ups, which may block
+   * @param heap for the frames that wait to be sent
+   */
   public PeerNetwork(
-      Sockets sockets, String self, int version, Executor resolver, Counters counters) {
+      Sockets sockets, String self, int version, Executor resolver, HeapPool.Share heap, Counters counters) {
+    backlogs = new Backlogs(heap);
     this.sockets = sockets;
     this.self = self;
     this.version = version;
@@ -113,6 +117,7 @@ public final class PeerNetwork {
    */
   public void follow(List<String> names, Predicate<String> isLive, Consumer<String> refused) {
     members = names;
+    backlogs.review();
     long now = System.nanoTime();
     links.forEach(
         (peer, link) -> {
@@ -135,7 +140,7 @@ public final class PeerNetwork {
         });
     for (String peer : names) {
       if (!peer.equals(self) && !links.containsKey(peer)) {
-        PeerLink link = new PeerLink(sockets, greeting(), allBacklogBytes, counters);
+        PeerLink link = new PeerLink(sockets, greeting(), backlogs, counters);
         links.put(peer, link);
         resolver.execute(() -> open(link, peer));
       }

@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -33,10 +34,10 @@ class PeerBench {
     var tls = new RenewedCredentials(folder.resolve("monitor"));
     var counters = new Counters();
     try (var transport = new Sockets(tls, 1, Runnable::run, counters)) {
-      var far = new PeerNetwork(transport, SENDER, 2, Runnable::run, counters);
+      var far = new PeerNetwork(transport, SENDER, 2, Runnable::run, heap(), counters);
       far.follow(List.of(SENDER), peer -> true, peer -> {});
       far.listen("127.0.0.1", PORT, (peer, type, body) -> received.addAndGet(body.length));
-      var near = new PeerNetwork(transport, SENDER, 2, Runnable::run, counters);
+      var near = new PeerNetwork(transport, SENDER, 2, Runnable::run, heap(), counters);
       near.follow(List.of(RECEIVER), peer -> true, peer -> {});
       await().until(() -> near.send(RECEIVER, 1, new byte[0], SendTiming.AHEAD));
       transport.readInRounds(true, 0);
@@ -79,5 +80,9 @@ class PeerBench {
         .filter(thread -> thread.getThreadName().startsWith(name))
         .mapToLong(thread -> threads.getThreadCpuTime(thread.getThreadId()))
         .sum();
+  }
+
+  private static HeapPool.Share heap() {
+    return HeapPool.unlimited().share(HeapPool.Use.FRAMES_FOR_PEERS, 1 << 30);
   }
 }

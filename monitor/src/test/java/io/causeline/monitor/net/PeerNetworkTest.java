@@ -1,5 +1,7 @@
 package io.causeline.monitor.net;
 
+import io.causeline.engine.host.HeapPool.Use;
+import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -39,6 +41,7 @@ class PeerNetworkTest {
   @TempDir Path folder;
 
   private final Counters counters = new Counters();
+  private final HeapPool pool = new HeapPool(1 << 30);
   private final List<Sockets> allSockets = new ArrayList<>();
   private final BlockingQueue<FrameReader.Frame> received = new LinkedBlockingQueue<>();
   private final Semaphore receiverRuns = new Semaphore(1);
@@ -95,6 +98,28 @@ class PeerNetworkTest {
     }
     assertThat(types.indexOf(2)).isBetween(0, queued - 1);
     assertThat(sender.send(receiver, 1, megabyte, SendTiming.AT_ONCE)).isTrue();
+  }
+
+  /** frames-outside-the-pool. Their assured room is 8 MB, and a link's own limit 128. */
+  @Test
+  void framesForAStuckReceiverCountInTheHeapsPoolAndGiveWayToOtherUses() throws Exception {
+    PeerNetwork sender = connect();
+    receiverRuns.acquire();
+    pool.share(Use.KEYS, 1 << 30).hold(650 << 20);
+    byte[] megabyte = new byte[1 << 20];
+    for (int i = 0; i < 200; i++) {
+      sender.follow(List.of(receiver), peer -> true, peer -> {});
+      sender.send(receiver, 1, megabyte, SendTiming.AT_ONCE);
+    }
+    await()
+        .atMost(EVENTUALLY)
+        .until(
+            () -> {
+              sender.send(receiver, 1, megabyte, SendTiming.AT_ONCE);
+              sender.follow(List.of(receiver), peer -> true, peer -> {});
+              return pool.heldBy(Use.FRAMES_FOR_PEERS) > 5 << 20;
+            });
+    assertThat(pool.heldBy(Use.FRAMES_FOR_PEERS)).isLessThanOrEqualTo(10 << 20);
   }
 
   @Test
@@ -166,6 +191,6 @@ class PeerNetworkTest {
 
   private PeerNetwork network(String self, @Nullable RenewedCredentials tls) throws IOException {
     allSockets.add(new Sockets(tls, 2, Runnable::run, counters));
-    return new PeerNetwork(allSockets.get(allSockets.size() - 1), self, 2, Runnable::run, counters);
+    return new PeerNetwork(allSockets.get(allSockets.size() - 1), self, 2, Runnable::run, pool.share(Use.FRAMES_FOR_PEERS, 200 << 20), counters);
   }
 }
