@@ -143,8 +143,12 @@ final class Scene {
   }
 
   Sent fromOutside(Object message) {
+    return fromOutside(east, message);
+  }
+
+  Sent fromOutside(Node on, Object message) {
     now++;
-    east.agent.recorder().root(context, "gateway", message);
+    on.agent.recorder().root(context, "gateway", message);
     return new Sent(message, context.stampId(), context.stampBits());
   }
 
@@ -201,7 +205,7 @@ final class Scene {
         node.unsent.clear();
       }
     }
-    engine.roster(nodes.stream().map(node -> node.state).toList(), now);
+    engine.roster(nodes.stream().filter(node -> !node.isDeleted).map(node -> node.state).toList(), now);
     engine.ingest(batches);
     if (judgesNothing) {
       return;
@@ -397,6 +401,9 @@ final class Scene {
 
     /** Its agent makes no batches. */
     boolean paused;
+
+    /** Retention has taken it off the roster. */
+    boolean isDeleted;
 
     private Node(int id, String name) {
       agent = new MemoryNode(cluster, id, plan, 1 << 16, () -> now * 1_000, unsent::add);

@@ -1,5 +1,6 @@
 package io.causeline.engine.gap;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -75,6 +76,29 @@ class NodeGapsTest {
         .singleElement()
         .matches(gap -> gap.nodes() == null && gap.rules().equals(List.of("race")))
         .matches(gap -> !gap.from().isAfter(Times.instant(5_000_000)));
+  }
+
+  /** Any match may have been open, but the gap also covers those that had long been decided. */
+  @Test
+  @ExpectedToFail(value = "core-3", withExceptions = AssertionError.class)
+  void norDoesItReachBackToTheInstallationOfARuleWithNoWindowOfTime() throws RuleException {
+    long day = 86_400_000_000L;
+    String text =
+        """
+        rule endless {
+          history from any sends Open(id: i) until any sends Close(id: i)
+          when any sends A(id: i) must not be concurrent with any sends B(id: i)
+        }
+        """;
+    var rule = RuleCompiler.compile("test.rules", text).rules().get(0);
+    nodeGaps.rules(edition(List.of(new InstalledRule(rule, 1, 1, 0))));
+    roster.set(List.of(new NodeState(1, "west", day, Status.LIVE, 0)));
+    nodeGaps.add(
+        Announcement.of(
+            Announcement.Kind.LOST_EVENTS, 1, day - 13_000_000, day, LossCause.RAN_UNHEARD));
+
+    assertThat(gaps.take())
+        .noneMatch(gap -> gap.keys() == null && gap.from().isBefore(Times.instant(day / 2)));
   }
 
   @Test
