@@ -6,6 +6,7 @@ and its libraries in NAME.xml or else ../pom.xml.
 It runs under the agent against one monitor. The program prints the right verdict for each trigger, and this script compares
 those with the reports and gaps. A program that looks for harm is first run with no agent, where it must
 find none. The ports are PORT to PORT+9. CONTROL=1 leaves the trigger out, and SHOW=1 prints the reports.
+METHODS is the agent's option `methods`.
 A gap may stand in for a verdict. The last argument demands more:
 
     reported  no gap stands in for a report
@@ -178,7 +179,9 @@ def run(name, demand, cluster):
     rules = HERE / f"cases/{name}.rules"
     rules = rules if rules.exists() else HERE / "cases/paid.rules"
     cluster.start_monitors("512m", "--monitors", 1, "--rules", rules)
-    expected, harm = play("with the agent", program, cluster.causeline("agent-flag").strip())
+    flag = cluster.causeline("agent-flag").strip()
+    flag += f",methods={os.environ['METHODS']}" if "METHODS" in os.environ else ""
+    expected, harm = play("with the agent", program, flag)
     if looks_for_harm:
         print(*harm, f"{len(harm)} kinds of harm with the agent, and none without it", sep="\n")
         return len(harm)
