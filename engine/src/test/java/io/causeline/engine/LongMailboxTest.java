@@ -38,6 +38,7 @@ class LongMailboxTest {
   private static final class Yard implements WorkGuard, WorkGuard.Hand {
     final AtomicLong visits = new AtomicLong();
     final Queue<Sent> mailbox = new ArrayDeque<>();
+    final String rule;
     final Scene scene;
     final Entity dock;
     final Entity truck;
@@ -46,16 +47,15 @@ class LongMailboxTest {
     Yard(String window) throws RuleException {
       EngineConfig config = new EngineConfig(256 << 20);
       config.guard = this;
-      scene =
-          new Scene(
-              config,
+      rule =
               """
               rule confirmed {
                 when Dock sends Release(shipment: s)
                 must be followed by Truck(7) sends Confirm(shipment: s) %s
               }
               """
-                  .formatted(window));
+                  .formatted(window);
+      scene = new Scene(config, rule);
       scene.pass(ofSeconds(1));
       dock = scene.east.start("Dock", 1);
       truck = scene.west.start("Truck", 7).receives(dock.wakes().sends("first"));
@@ -170,6 +170,26 @@ class LongMailboxTest {
 
     assertThat(shipments(yard.scene.reports())).containsExactly(SHIPMENTS[3]);
     assertThat(yard.scene.counts("confirmed").held()).isEqualTo(19);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"a restart", "an edit"})
+  void norDoSleepersListTheirMailboxAfter(String event) throws RuleException {
+    var yard = new Yard(IN_STEPS);
+    yard.fill(20, 200);
+    yard.work(100);
+    if (event.equals("a restart")) {
+      yard.scene.checkpoint(true);
+      yard.scene.restartMonitors();
+    } else {
+      yard.scene.apply(yard.rule + "rule other { never Dock sends Confirm(shipment: s) }");
+      yard.scene.east.takePlan();
+      yard.scene.west.takePlan();
+    }
+    yard.finish();
+
+    assertThat(yard.scene.counts("confirmed").held()).isEqualTo(200);
+    assertThat(yard.scene.engine.questions()).isLessThan(200);
   }
 
   @Test

@@ -169,6 +169,7 @@ final class StepWindow {
     long from = earliestAfter(trial);
     if (isAnothers(trial) && key.scope.recentSteps.lastHeardBefore(address, from)) {
       key.inMailbox.add(trial.cell);
+      key.scope.recentSteps.follow(address, frontier + 2 * SLEEP_MICROS_MAX);
       long length = Math.min(SLEEP_MICROS_MAX, (frontier - key.moment.horizon()) / 4);
       return sleep(address, from, Math.max(soon, frontier + length));
     }
@@ -190,9 +191,13 @@ final class StepWindow {
     long from = earliestAfter(trial);
     RecentSteps.Event event = byNews ? asEvent(trial, until) : null;
     RecentSteps recent = key.scope.recentSteps;
+    // A trigger in a mailbox goes back to sleep after a count that has found no step.
+    boolean sleeps = byNews && recent.lastHeardBefore(trial.stepper().address(), from);
+    Count known = sleeps ? read(trial) : Count.NONE;
+    long uncounted = known.steps == 0 ? Math.max(from, known.through + 1) : from;
     return !trial.check.asksAgainLater
         && recent.covers(key.plan.edition().version(), until)
-        && recent.tookAtMost(steps, trial.stepper().address(), from, until, event)
+        && recent.tookAtMost(steps, trial.stepper().address(), uncounted, until, event)
         && uncountable(trial, from, until) == null
         && !key.coverage.ofAllServices().lacksLinks(from, until);
   }
@@ -359,7 +364,7 @@ final class StepWindow {
     long unheardAt =
         trigger == null || trial.check.asksAgainLater || !trustsNews(trial, until)
             ? 0
-            : key.scope.recentSteps.unheardAt(trial.stepper().address(), earliest, until);
+            : key.scope.recentSteps.unheardAt(trial.stepper().address(), from, earliest, until);
     boolean skips =
         trigger != null
             && unheardAt > from

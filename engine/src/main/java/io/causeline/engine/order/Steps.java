@@ -94,7 +94,7 @@ public final class Steps {
 
   /**
    * Whether an actor's steps from {@code at} on show that none of its earlier ones follows a
-   * trigger. An outline can only suggest that, since it knows actors by their fingerprints.
+   * trigger. The outlines must have shown that no namesake took any of those.
    *
    * @param earliest nothing with a lower clock follows the trigger
    */

@@ -23,7 +23,9 @@ import java.util.function.BiConsumer;
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
   /** Each earlier format must still be read, here or by {@link OldCheckpoints}. */
-  static final int FORMAT_VERSION = 19;
+  static final int FORMAT_VERSION = 20;
+
+  private static final int FORMAT_WITHOUT_BACKLOGS = 19;
 
   private static final int FORMAT_WITHOUT_SCOPES = 18;
 
@@ -99,6 +101,7 @@ final class Snapshots {
     pass.scope.output.left.forgetEndedRules(plan);
     pass.scope.output.broken.forgetEndedRules(plan);
     pass.scope.output.left.write(out);
+    pass.scope.recentSteps.write(out);
     return out;
   }
 
@@ -141,6 +144,9 @@ final class Snapshots {
         pass.scope.output.left.beginAfter(latestMet);
       } else {
         pass.scope.output.left.read(in, heads.get(at).format > FORMAT_WITHOUT_DEBTS);
+      }
+      if (heads.get(at).format > FORMAT_WITHOUT_BACKLOGS) {
+        pass.scope.recentSteps.read(in);
       }
     }
     if (!lost.isEmpty()) {

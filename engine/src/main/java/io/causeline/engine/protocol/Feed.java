@@ -57,6 +57,10 @@ public final class Feed {
     return words[start + 1];
   }
 
+  public boolean isOfSameActorAs(Feed other) {
+    return actor() == other.actor() && Stamp.node(last()) == Stamp.node(other.last());
+  }
+
   /** The actor's record before these. */
   public long previous() {
     return words[start + 2];

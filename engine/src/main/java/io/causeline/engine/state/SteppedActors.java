@@ -3,8 +3,8 @@ package io.causeline.engine.state;
 import io.causeline.engine.protocol.Feed;
 import io.causeline.engine.protocol.Outline;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -25,7 +25,9 @@ public final class SteppedActors {
   private final long[] pairs;
   private final long[] heard;
   private final long[] feedWords;
-  private final long latest;
+
+  /** No step of this slice has a later clock. */
+  final long latest;
 
   /** A fingerprint sets two bits of one word. */
   private final Supplier<long[]> filter = once(this::makeFilter);
@@ -33,7 +35,8 @@ public final class SteppedActors {
   /** Open-addressed, with the sum of each fingerprint's tallies. */
   private final Supplier<int[]> table = once(this::makeTable);
 
-  private final Supplier<Int2LongMap> news = once(this::makeNews);
+  /** By fingerprint: where its news is among {@link #heard}. */
+  private final Supplier<Int2IntMap> news = once(this::makeNews);
 
   private final Supplier<Long2ObjectMap<List<Feed>>> feedsByActor =
       once(() -> feedsBy(Feed::actor));
@@ -85,10 +88,10 @@ public final class SteppedActors {
     return sums;
   }
 
-  private Int2LongMap makeNews() {
-    Int2LongMap byFingerprint = new Int2LongOpenHashMap(heard.length);
-    for (long word : heard) {
-      byFingerprint.put((int) (word >>> Integer.SIZE), latest - (int) word);
+  private Int2IntMap makeNews() {
+    Int2IntMap byFingerprint = new Int2IntOpenHashMap(heard.length / 2);
+    for (int at = 0; at + 1 < heard.length; at += 2) {
+      byFingerprint.put((int) (heard[at] >>> Integer.SIZE), at);
     }
     return byFingerprint;
   }
@@ -118,8 +121,19 @@ public final class SteppedActors {
 
   /** The news of the last step that an actor with this fingerprint took, or the greatest time. */
   long newsOf(int fingerprint) {
-    long known = news.get().getOrDefault(fingerprint, Long.MAX_VALUE);
-    return known == Long.MAX_VALUE || repeated.get().contains(fingerprint) ? Long.MAX_VALUE : known;
+    int at = placeOfNews(fingerprint);
+    return at < 0 ? Long.MAX_VALUE : latest - (int) heard[at];
+  }
+
+  /** A code for the actor whose news that is, and its node; or 0 if there is none. */
+  long sourceOf(int fingerprint) {
+    int at = placeOfNews(fingerprint);
+    return at < 0 ? 0 : heard[at + 1] | 1;
+  }
+
+  private int placeOfNews(int fingerprint) {
+    int at = news.get().getOrDefault(fingerprint, -1);
+    return at < 0 || repeated.get().contains(fingerprint) ? -1 : at;
   }
 
   /** Those of one node are in their order. */

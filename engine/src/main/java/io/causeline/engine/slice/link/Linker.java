@@ -67,7 +67,7 @@ public final class Linker {
   private final PieceScan scan;
   private final IntArrayList stepped = new IntArrayList();
 
-  /** A fingerprint and its news, and so on, where triggers would otherwise have to count steps. */
+  /** A fingerprint, its news and its actor, and so on, where triggers would otherwise have to count steps. */
   private final LongArrayList heard = new LongArrayList();
 
   /** The journals' marks, as {@link Edges}. */
@@ -442,6 +442,7 @@ public final class Linker {
           && (steps > 1 || !records.table.seemsWithin(records.cause(position), STALE_SLICES))) {
         heard.add(Outline.fingerprint(address));
         heard.add(news);
+        heard.add(Keys.combine(records.actor(position), Stamp.node(records.id(position))));
       }
     }
   }
@@ -492,10 +493,11 @@ public final class Linker {
   }
 
   private long[] newsAges(long latest) {
-    long[] ages = new long[heard.size() / 2];
-    for (int at = 0; at < ages.length; at++) {
-      long age = Math.min(latest - heard.getLong(2 * at + 1), Integer.MAX_VALUE);
-      ages[at] = heard.getLong(2 * at) << Integer.SIZE | age;
+    long[] ages = new long[heard.size() / 3 * 2];
+    for (int at = 0; at < heard.size() / 3; at++) {
+      long age = Math.min(latest - heard.getLong(3 * at + 1), Integer.MAX_VALUE);
+      ages[2 * at] = heard.getLong(3 * at) << Integer.SIZE | age;
+      ages[2 * at + 1] = heard.getLong(3 * at + 2);
     }
     return ages;
   }
