@@ -300,7 +300,7 @@ public final class Exchange {
             && stages.intake.hasStarted()
             && !stages.keys.isStuck();
     Load load = stages.load();
-    followShare(view, load);
+    followShare(view, stages.movableLoad());
     return new MonitorState(
         storing,
         able,

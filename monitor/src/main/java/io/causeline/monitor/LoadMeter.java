@@ -33,10 +33,29 @@ final class LoadMeter {
     while (now - samples.element().at > WINDOW_MICROS) {
       samples.remove();
     }
+    return last();
+  }
+
+  private Load last() {
+    long busy = busy(0);
+    return new Load((int) Math.min(100, 100 * busy / WINDOW_MICROS), need(busy));
+  }
+
+  /** The last measure, had no hot partition taken this part of the judging and held the rest up. */
+  Load without(double hotPart) {
+    Load whole = last();
+    int need = need(busy(hotPart));
+    return hotPart == 0 ? whole : new Load(Math.min(whole.percent(), need), need);
+  }
+
+  private long busy(double leftOut) {
     Sample first = samples.element();
-    long busy = Math.max(linking - first.linking, judging - first.judging);
-    return new Load(
-        (int) Math.min(100, 100 * busy / WINDOW_MICROS),
-        (int) (100 * busy / Math.max(PROGRESS_MICROS_MIN, progress - first.progress)));
+    Sample last = samples.getLast();
+    long judging = Math.round((1 - leftOut) * (double) (last.judging - first.judging));
+    return Math.max(last.linking - first.linking, judging);
+  }
+
+  private int need(long busy) {
+    return (int) (100 * busy / Math.max(PROGRESS_MICROS_MIN, progress - samples.element().progress));
   }
 }

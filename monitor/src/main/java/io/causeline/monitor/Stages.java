@@ -367,6 +367,11 @@ public final class Stages {
         keys.judging().frontier());
   }
 
+  /** The last {@link #load}, as far as moving partitions could spread it. */
+  Load movableLoad() {
+    return load.without(keys.hotPart());
+  }
+
   /** A piece that is not held stays with its intake and its agent, and comes again. */
   private boolean holdForAgent(BatchHeader header, byte[] batch) {
     return !store.shouldWait(header, around.ledger().view().rosterTime()) && hold(header, batch);

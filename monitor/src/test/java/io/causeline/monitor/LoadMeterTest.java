@@ -21,4 +21,17 @@ class LoadMeterTest {
 
     assertThat(load.isSaturated()).isEqualTo(expected);
   }
+
+  /** hot-key-is-passed-around. */
+  @ParameterizedTest(name = "at {0}% of the pace, it is slow even without a hot partition: {1}")
+  @CsvSource({"100, false", "40, false", "10, true"})
+  void aHotPartitionAloneSaturatesNoMonitor(int pacePercent, boolean expected) {
+    LoadMeter meter = new LoadMeter();
+    for (int tick = 0; tick <= 20; tick++) {
+      meter.measure(tick * TICK, 0, tick * TICK, TICK + tick * TICK * pacePercent / 100);
+    }
+
+    assertThat(meter.without(0).isSaturated()).isTrue();
+    assertThat(meter.without(0.8).isSaturated()).isEqualTo(expected);
+  }
 }

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.judge.budget.HotPartition;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Team;
 import io.causeline.engine.judge.Visit;
@@ -38,6 +39,8 @@ final class Jobs {
 
   /** A pass that has something to do in this turn. */
   record Job(Pass pass, List<Delivery> deliveries) {}
+
+  final HotPartition hot = new HotPartition();
 
   private final Team team;
   private final Worker[] workers;
@@ -96,6 +99,7 @@ final class Jobs {
           job.pass.takingMicros =
               job.deliveries.isEmpty() ? job.pass.takingMicros : taken - searched;
           busyMicros.add(taken);
+          hot.spend(job.pass.scope.partition, taken);
         };
     long bytes = 0;
     int answered = 0;

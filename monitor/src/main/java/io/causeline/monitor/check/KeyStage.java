@@ -1,5 +1,6 @@
 package io.causeline.monitor.check;
 
+import io.causeline.wire.Slices;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Phase;
 import io.causeline.engine.host.Situation;
@@ -81,6 +82,8 @@ public final class KeyStage {
   private volatile boolean rests;
   private volatile long stateBytes;
   private volatile int checkedLate;
+  private volatile double hotPart;
+  private long hotPartTakenAt;
 
   private volatile Map<String, RuleCost> costs = Map.of();
 
@@ -143,6 +146,11 @@ public final class KeyStage {
   /** As {@link KeyOwner#ownLagMicros}, but it goes on growing during a long turn. */
   public long ownLagMicros() {
     return around.clock().now() - ownWorkDoneThrough;
+  }
+
+  /** As {@link KeyOwner#hotPart}. */
+  public double hotPart() {
+    return hotPart;
   }
 
   public long stateBytes() {
@@ -255,6 +263,10 @@ public final class KeyStage {
     // The time of an overdue gap is called checked only once that has closed.
     boolean isOverdue = view.overdue().isOpen() && judging.held() != 0;
     checkedLate = Math.max(engine.partitionsCheckedLate(situation), isOverdue ? 1 : 0);
+    if (now - hotPartTakenAt >= Slices.MICROS) {
+      hotPartTakenAt = now;
+      hotPart = engine.hotPart(situation);
+    }
     if (now - costsTakenAt >= COSTS_EVERY_MICROS) {
       costsTakenAt = now;
       addCosts(engine.takeCosts(now), view);
@@ -292,6 +304,7 @@ public final class KeyStage {
   private void dropEngine() {
     owner = null;
     skipsCounted = 0;
+    hotPart = 0;
 
     judging = MonitorState.Judging.NONE;
   }
