@@ -27,7 +27,6 @@ rule not-at-once {
 """
 
 with Rig() as rig:
-        rig.program = str(rig.home / "causeline")
     rig.class_path = javac(rig.libraries, rig.work / "classes", Path(__file__).with_name("CatchingUpDepot.java"))
     rig.start()
     rig.require_ready()

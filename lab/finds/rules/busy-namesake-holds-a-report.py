@@ -25,7 +25,6 @@ RULES = 'applies to service "docks"\n' * SERVICES + """rule confirms {
 """
 
 with Rig() as rig:
-        rig.program = str(rig.home / "causeline")
     rig.class_path = javac(rig.libraries, rig.work / "classes", Path(__file__).with_name("BusyDepot.java"))
     rig.start()
     rig.require_ready()
