@@ -27,12 +27,16 @@ rule not-at-once {
 """
 
 with Rig() as rig:
-    rig.class_path = javac(rig.libraries, rig.work / "classes", Path(__file__).with_name("CatchingUpDepot.java"))
+    rig.class_path = javac(
+        rig.libraries, rig.work / "classes", Path(__file__).with_name("CatchingUpDepot.java")
+    )
     rig.start()
     rig.require_ready()
     rig.apply(RULES)
     for name in ("docks", "yard"):
-        rig.programs.append(App(name, [*rig.java(name, ""), "CatchingUpDepot"], rig.work / f"{name}.out"))
+        rig.programs.append(
+            App(name, [*rig.java(name, ""), "CatchingUpDepot"], rig.work / f"{name}.out")
+        )
     docks, yard = rig.programs
     docks.wait_for("READY")
     yard.wait_for("READY")
@@ -56,7 +60,11 @@ with Rig() as rig:
     counts = rig.status()["rules"][0]["counts"]
     say({it: counts[it] for it in ("triggers", "held", "violated", "unchecked")})
     for it in reports:
-        say(f"a report after {instant(it['acknowledgedAt']) - broken:.1f} s:", it["rule"], it["summary"])
+        say(
+            f"a report after {instant(it['acknowledgedAt']) - broken:.1f} s:",
+            it["rule"],
+            it["summary"],
+        )
     say("gaps:", [it["reason"] for it in gaps])
     if counts["triggers"] != 1:
         give_up("the trigger was not seen")

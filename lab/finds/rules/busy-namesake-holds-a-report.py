@@ -18,14 +18,19 @@ from harness.script import CONTROL, give_up, instant, say
 from harness.setups.upkeep import App, Rig
 
 SERVICES = os.environ.get("SERVICES") == "1"
-RULES = 'applies to service "docks"\n' * SERVICES + """rule confirms {
+RULES = (
+    'applies to service "docks"\n' * SERVICES
+    + """rule confirms {
   when Dock sends Release(id: s, truck: t)
   must be followed by Truck(t) sends Confirm(id: s) within 2 steps
 }
 """
+)
 
 with Rig() as rig:
-    rig.class_path = javac(rig.libraries, rig.work / "classes", Path(__file__).with_name("BusyDepot.java"))
+    rig.class_path = javac(
+        rig.libraries, rig.work / "classes", Path(__file__).with_name("BusyDepot.java")
+    )
     rig.start()
     rig.require_ready()
     rig.apply(RULES)
@@ -55,9 +60,13 @@ with Rig() as rig:
         passed = passed if answer else through - broken
     took = time.time() - broken
     if answer:
-        shown = {it: answer[0].get(it) for it in ("summary", "reason", "settledAt", "acknowledgedAt")}
+        shown = {
+            it: answer[0].get(it) for it in ("summary", "reason", "settledAt", "acknowledgedAt")
+        }
         say(shown)
     elif CONTROL:
         give_up("the control got no answer")
-print(f"{'The answer came' if answer else 'No answer'} after {took:.1f} s. Before it, checkedThrough was {passed:.1f} s past the violation")
+print(
+    f"{'The answer came' if answer else 'No answer'} after {took:.1f} s. Before it, checkedThrough was {passed:.1f} s past the violation"
+)
 sys.exit(1 if took > 10 or passed > 1 else 0)

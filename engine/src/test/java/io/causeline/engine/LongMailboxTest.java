@@ -48,13 +48,13 @@ class LongMailboxTest {
       EngineConfig config = new EngineConfig(256 << 20);
       config.guard = this;
       rule =
-              """
+          """
               rule confirmed {
                 when Dock sends Release(shipment: s)
                 must be followed by Truck(7) sends Confirm(shipment: s) %s
               }
               """
-                  .formatted(window);
+              .formatted(window);
       scene = new Scene(config, rule);
       scene.pass(ofSeconds(1));
       dock = scene.east.start("Dock", 1);

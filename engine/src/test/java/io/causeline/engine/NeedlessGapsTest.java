@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import java.util.function.Consumer;
-import java.util.List;
 import static io.causeline.wire.RecordKind.WITHDRAWN;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -17,6 +15,8 @@ import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Homes;
+import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -205,7 +205,8 @@ final class Scene {
         node.unsent.clear();
       }
     }
-    engine.roster(nodes.stream().filter(node -> !node.isDeleted).map(node -> node.state).toList(), now);
+    engine.roster(
+        nodes.stream().filter(node -> !node.isDeleted).map(node -> node.state).toList(), now);
     engine.ingest(batches);
     if (judgesNothing) {
       return;

@@ -56,6 +56,7 @@ final class LoadMeter {
   }
 
   private int need(long busy) {
-    return (int) (100 * busy / Math.max(PROGRESS_MICROS_MIN, progress - samples.element().progress));
+    return (int)
+        (100 * busy / Math.max(PROGRESS_MICROS_MIN, progress - samples.element().progress));
   }
 }

@@ -1,7 +1,7 @@
 package io.causeline.monitor;
 
-import io.causeline.engine.host.HeapPool;
 import io.causeline.api.Status;
+import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Phase;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
@@ -83,7 +83,12 @@ final class RunningStages implements AutoCloseable {
               RealMachine::monotonicMicros);
       PeerNetwork network =
           new PeerNetwork(
-              sockets, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), pool.share(HeapPool.Use.FRAMES_FOR_PEERS, memory.frameBytes()), counters);
+              sockets,
+              peers.self(),
+              Topic.PROTOCOL_VERSION,
+              workers.pool("names", 2),
+              pool.share(HeapPool.Use.FRAMES_FOR_PEERS, memory.frameBytes()),
+              counters);
       PeerLinks links = links(network);
       var around =
           new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);

@@ -1,9 +1,9 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.judge.budget.HotPartition;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Team;
 import io.causeline.engine.judge.Visit;
+import io.causeline.engine.judge.budget.HotPartition;
 import io.causeline.wire.Slices;
 import java.util.Arrays;
 import java.util.List;

@@ -1,25 +1,26 @@
 package io.causeline.engine.state;
 
-import java.util.Iterator;
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import io.causeline.wire.ByteWriter;
-import io.causeline.wire.ByteReader;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Feed;
 import io.causeline.engine.protocol.Outline;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * At most how many steps each actor took in the last slices that one pass has taken. It knows actors
- * by a fingerprint, which namesakes share, so one slice's news says nothing of another's steps.
+ * At most how many steps each actor took in the last slices that one pass has taken. It knows
+ * actors by a fingerprint, which namesakes share, so one slice's news says nothing of another's
+ * steps.
  */
 public final class RecentSteps {
   private static final int SLICES_KEPT = 64;

@@ -1,6 +1,5 @@
 package io.causeline.monitor.check;
 
-import io.causeline.wire.Slices;
 import io.causeline.engine.host.HeapPool;
 import io.causeline.engine.host.Phase;
 import io.causeline.engine.host.Situation;
@@ -20,6 +19,7 @@ import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCost;
 import io.causeline.report.Times;
+import io.causeline.wire.Slices;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

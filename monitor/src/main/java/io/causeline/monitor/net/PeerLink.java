@@ -155,9 +155,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   /** A link with little waiting takes any frame, so one slow peer cannot starve the others. */
   private boolean hasRoomFor(long size) {
     long backlog = backlogBytes.get();
-    return backlog < UNSENT.high()
-        || (backlog + size <= BACKLOG_BYTES_MAX
-            && all.hasRoomFor(size));
+    return backlog < UNSENT.high() || (backlog + size <= BACKLOG_BYTES_MAX && all.hasRoomFor(size));
   }
 
   private void wake(AtomicBoolean due, long delayMillis) {

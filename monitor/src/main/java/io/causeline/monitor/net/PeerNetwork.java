@@ -69,7 +69,12 @@ public final class PeerNetwork {
    * @param heap for the frames that wait to be sent
    */
   public PeerNetwork(
-      Sockets sockets, String self, int version, Executor resolver, HeapPool.Share heap, Counters counters) {
+      Sockets sockets,
+      String self,
+      int version,
+      Executor resolver,
+      HeapPool.Share heap,
+      Counters counters) {
     backlogs = new Backlogs(heap);
     this.sockets = sockets;
     this.self = self;

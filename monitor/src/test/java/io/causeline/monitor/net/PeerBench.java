@@ -1,9 +1,9 @@
 package io.causeline.monitor.net;
 
-import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.causeline.engine.host.HeapPool;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.TestCredentials;
 import io.causeline.monitor.peer.Counters;

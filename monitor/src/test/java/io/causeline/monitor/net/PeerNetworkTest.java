@@ -1,11 +1,11 @@
 package io.causeline.monitor.net;
 
-import io.causeline.engine.host.HeapPool.Use;
-import io.causeline.engine.host.HeapPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.causeline.engine.host.HeapPool;
+import io.causeline.engine.host.HeapPool.Use;
 import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.TestCredentials;
 import io.causeline.monitor.peer.Counters;
@@ -191,6 +191,12 @@ class PeerNetworkTest {
 
   private PeerNetwork network(String self, @Nullable RenewedCredentials tls) throws IOException {
     allSockets.add(new Sockets(tls, 2, Runnable::run, counters));
-    return new PeerNetwork(allSockets.get(allSockets.size() - 1), self, 2, Runnable::run, pool.share(Use.FRAMES_FOR_PEERS, 200 << 20), counters);
+    return new PeerNetwork(
+        allSockets.get(allSockets.size() - 1),
+        self,
+        2,
+        Runnable::run,
+        pool.share(Use.FRAMES_FOR_PEERS, 200 << 20),
+        counters);
   }
 }

@@ -67,7 +67,10 @@ public final class Linker {
   private final PieceScan scan;
   private final IntArrayList stepped = new IntArrayList();
 
-  /** A fingerprint, its news and its actor, and so on, where triggers would otherwise have to count steps. */
+  /**
+   * A fingerprint, its news and its actor, and so on, where triggers would otherwise have to count
+   * steps.
+   */
   private final LongArrayList heard = new LongArrayList();
 
   /** The journals' marks, as {@link Edges}. */
