@@ -15,6 +15,7 @@ import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Homes;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -113,7 +114,7 @@ class NeedlessGapsTest {
     north.start("Order", 7, SHOP).receives(scene.fromOutside(north, new Ack(7))).stops();
     scene.pass(ofSeconds(1));
     Entity moved = south.start("Order", 7, SHOP);
-    scene.pass(ofSeconds(900));
+    scene.pass(Duration.ofMinutes(15));
     moved.receives(scene.fromOutside(south, "go")).sends(new Release(7));
     scene.pass(ofSeconds(8));
     return scene.counts("paid");
