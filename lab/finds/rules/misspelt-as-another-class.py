@@ -8,8 +8,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
+from harness.java import javac
 from harness.script import CONTROL, give_up, wait_for
-from harness.setups.programs import ProgramRun
+from harness.setups.programs import ProgramRun, libraries
 
 NAME = "Akc" if CONTROL else "Stack"
 RULES = f"""
@@ -19,7 +20,8 @@ rule released {{ never Dock sends Release }}
 """
 
 with ProgramRun(RULES, "Quay.java") as run:
-    quay = run.start("quay", "Quay", options=[f"-Dplug-ins={run.work}"])
+    javac(libraries(), run.work / "plug-ins", run.file("Plug.java", "public class Plug {}"))
+    quay = run.start("quay", "Quay", options=[f"-Dplug-ins={run.work / 'plug-ins'}"])
     quay.wait_for("READY")
     quay.tell("paid good")
     if not wait_for(lambda: run.read("reports"), 30, 1):
