@@ -17,7 +17,7 @@
 | seed-166012000057, 166015000723 | A late pass makes a suspect of a trigger whose handler still runs. It is never stored, by our reading because no loss is to blame yet and its time is covered. When the outcome proves lost, it counts as shown | [Fixed](missing-suspects.md), and 166015000847 with them |
 | seed-166010000833 | A late pass replaced a race's suspect by one with guessed values | [Fixed](seed-166010000833-suspect-replaced.md) |
 | seed-196100000184 | A race's trigger has two sets of values that a loss leaves in doubt, and one is true. A pair has one id, so it gets one suspect, here with the other set | Fixed. The suspect leaves out the values in which the sets differ, and the verifier accepts that for the suspect of a race with a sequence. A second id would have changed the ids of reports |
-| seed-770450, 3400005416, 29000318 | A violation on a removed node has a gap and no suspect. The test declares the node gone, and then hands its further batches to the monitors, and counts them as arrived. A real intake refuses those | Open, and a fault of the test. All three pass if it declares a node gone only once its batches are in. That was undone, since no run then had a node that is gone with batches under way. It should drop those batches, and count them as not arrived. The first guess was that `LateChecking.mayStillCome` overlooks a gone node's last second, but changing that mended only one of the three |
+| seed-770450, 3400005416, 29000318 | A violation on a removed node has a gap and no suspect. The test declares the node gone, and then hands its further batches to the monitors, and counts them as arrived. A real intake refuses those | A fault of the test, [since mended](../../decisions/restoring-the-tests.md). All three pass if it declares a node gone only once its batches are in. That was undone, since no run then had a node that is gone with batches under way. It should drop those batches, and count them as not arrived. The first guess was that `LateChecking.mayStillCome` overlooks a gone node's last second, but changing that mended only one of the three |
 | seed-150010059722 | The same, but the node is silent for 400 s, and its records then come | Open. They are not checked late. By reading, the test's log has dropped that time by then |
 | seed-150010040817 | The same | It passes now, and the build runs it. We did not find out which change did that |
 | 166400005341 | A sequence beside a killed container has a gap for a lost outcome, and no suspect | Open, not traced |

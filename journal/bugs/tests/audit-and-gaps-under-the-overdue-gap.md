@@ -21,4 +21,4 @@ The same runs showed the opposite fault. `verify` counted 92 late answers, and `
 The audit kept each version of a gap, and took an open one to last for ever. So once any gap of all rules had been open, no report could be late, or contradict `checkedThrough`.
 An open version now counts only for what was settled before it was seen closed, and the same record gives 92.
 
-`verify` ends an open version too, but by the trigger's time. So it still excuses a late report whose trigger came under an open overdue gap, and which settled after that had closed without it. Its `missed` goes by the gaps that stand, and has no such hole.
+`verify` ends an open version too, but by the trigger's time. So it still excuses a late report whose trigger came under an open overdue gap, and which settled after that had closed without it. Its `missed` goes by the gaps that stand, and has no such hole. [That is mended too](../../decisions/restoring-the-tests.md).

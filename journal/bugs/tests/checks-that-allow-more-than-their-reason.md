@@ -1,4 +1,6 @@
-# Checks of 0.8.0 that allow more than their reason needs (open)
+# Checks of 0.8.0 that allow more than their reason needs (fixed)
+
+What the tables call open [has since been restored](../../decisions/restoring-the-tests.md).
 
 **Found by** a reading of the changes to the fault tests since 0.7.0, by someone who made none of them. Nothing was run.
 

@@ -20,4 +20,4 @@ Without the rule, 300 random cases gave the same totals, so nothing tested it. `
 | A later read on the same thread begins no new request | 1 |
 | A write's causes are never owed | 1 |
 
-**What remains.** The verifier lets a chain stop at any read whose type may be an exit, also where the monitors could have linked it. The ground-truth log does not say which could. The scenes of `KafkaIT` and `CallsIT` check those links.
+**What remains.** The verifier lets a chain stop at any read whose type may be an exit, also where the monitors could have linked it. The ground-truth log does not say which could. The scenes of `KafkaIT` and `CallsIT` check those links. [The property test now says which](../../decisions/restoring-the-tests.md).
