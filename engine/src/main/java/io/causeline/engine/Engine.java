@@ -457,7 +457,7 @@ public final class Engine {
   }
 
   /** Every monitor's answer to a message for its {@link Respondent}. */
-  List<byte[]> askAll(byte[] message) {
+  public List<byte[]> askAll(byte[] message) {
     return monitors.stream().map(it -> it.answer(message)).toList();
   }
 
@@ -513,7 +513,7 @@ public final class Engine {
     return monitors.get(partition % monitors.size());
   }
 
-  Situation situation() {
+  public Situation situation() {
     return new Situation(
         time,
         time,

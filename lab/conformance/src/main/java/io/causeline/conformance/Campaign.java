@@ -26,8 +26,8 @@ import java.util.stream.LongStream;
 
 /**
  * Runs many cases. Arguments: {@code COUNT [FIRST_SEED,... [TWIST]]}, or {@code seed SEED...} to
- * explain some. After {@code compare}, the cases go to {@link BothPaths}, after {@code same} to
- * {@link SameVerdicts}, and after {@code stories} to {@link Stories}.
+ * explain some. After {@code compare}, {@code same}, {@code trials} or {@code stories}, the cases go
+ * to {@link BothPaths}, {@link SameVerdicts}, {@link Trials} or {@link Stories}.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
@@ -54,6 +54,7 @@ public final class Campaign {
         switch (all.length == 0 ? "" : all[0]) {
           case "compare" -> new BothPaths()::run;
           case "same" -> new SameVerdicts()::run;
+          case "trials" -> new Trials()::run;
           case "stories" -> new Stories()::run;
           default -> null;
         };

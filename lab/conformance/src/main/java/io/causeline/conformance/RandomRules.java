@@ -62,14 +62,16 @@ final class RandomRules {
   }
 
   static RuleSet compile(List<String> rules, Set<Twist> twists) throws RuleException {
+    return RuleCompiler.compile("random", file(rules, twists));
+  }
+
+  static String file(List<String> rules, Set<Twist> twists) {
     String text = String.join("", rules);
-    return RuleCompiler.compile(
-        "random",
-        "show n\n"
+    return "show n\n"
             + (twists.contains(Twist.SCOPES) ? NodeServices.DECLARATION : "")
             + Disguise.declarations(twists)
             + (text.contains("Named") ? NAMED : "")
-            + text);
+            + text;
   }
 
   private String rule(String name) {

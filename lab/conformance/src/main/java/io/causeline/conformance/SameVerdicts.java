@@ -66,9 +66,19 @@ final class SameVerdicts {
     return new Case.Result(result.outcome(), faults, result.claims());
   }
 
+  /** The case without the twists that leave a trigger unchecked though its records are there. */
+  static Case lackingOnlyRecords(Case drawn) {
+    Case plain = drawn;
+    for (Twist twist : UNEQUAL) {
+      plain = plain.without(twist);
+    }
+    return new Case(drawn.seed(), plain.twists(), drawn.tickMicros(), Math.min(300, drawn.events()), drawn.rules());
+  }
+
   private static Case twinsOf(Case drawn, Form form, Dice dice) {
+    Case plain = lackingOnlyRecords(drawn);
     Set<Twist> twists = EnumSet.noneOf(Twist.class);
-    drawn.twists().stream().filter(it -> !UNEQUAL.contains(it)).forEach(twists::add);
+    twists.addAll(plain.twists());
     for (Twist twist : List.of(Twist.RECOVERIES, Twist.UNMONITORED, Twist.SCOPES)) {
       if (dice.percent(40)) {
         twists.add(twist);
@@ -78,7 +88,7 @@ final class SameVerdicts {
     do {
       rules = draw(form, new RandomRules(dice, twists, drawn.tickMicros()), twists, dice);
     } while (!RandomRules.compiles(rules, twists));
-    return new Case(drawn.seed(), twists, drawn.tickMicros(), Math.min(300, drawn.events()), rules);
+    return new Case(drawn.seed(), twists, drawn.tickMicros(), plain.events(), rules);
   }
 
   private static List<String> draw(Form form, RandomRules words, Set<Twist> twists, Dice dice) {
