@@ -26,8 +26,8 @@ import java.util.stream.LongStream;
 
 /**
  * Runs many cases. Arguments: {@code COUNT [FIRST_SEED,... [TWIST]]}, or {@code seed SEED...} to
- * explain some. After {@code compare}, {@code same}, {@code trials} or {@code stories}, the cases go
- * to {@link BothPaths}, {@link SameVerdicts}, {@link Trials} or {@link Stories}.
+ * explain some. After {@code compare}, {@code same}, {@code trials} or {@code stories}, the cases
+ * go to {@link BothPaths}, {@link SameVerdicts}, {@link Trials} or {@link Stories}.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;

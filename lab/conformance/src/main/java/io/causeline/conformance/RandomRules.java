@@ -68,10 +68,10 @@ final class RandomRules {
   static String file(List<String> rules, Set<Twist> twists) {
     String text = String.join("", rules);
     return "show n\n"
-            + (twists.contains(Twist.SCOPES) ? NodeServices.DECLARATION : "")
-            + Disguise.declarations(twists)
-            + (text.contains("Named") ? NAMED : "")
-            + text;
+        + (twists.contains(Twist.SCOPES) ? NodeServices.DECLARATION : "")
+        + Disguise.declarations(twists)
+        + (text.contains("Named") ? NAMED : "")
+        + text;
   }
 
   private String rule(String name) {

@@ -72,7 +72,12 @@ final class SameVerdicts {
     for (Twist twist : UNEQUAL) {
       plain = plain.without(twist);
     }
-    return new Case(drawn.seed(), plain.twists(), drawn.tickMicros(), Math.min(300, drawn.events()), drawn.rules());
+    return new Case(
+        drawn.seed(),
+        plain.twists(),
+        drawn.tickMicros(),
+        Math.min(300, drawn.events()),
+        drawn.rules());
   }
 
   private static Case twinsOf(Case drawn, Form form, Dice dice) {

@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import io.causeline.engine.Engine;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.StateMemory;
 import io.causeline.engine.past.Keepers;
@@ -13,17 +14,16 @@ import io.causeline.engine.trial.RuleTrial;
 import io.causeline.engine.trial.Testimony;
 import io.causeline.engine.trial.TrialRoom;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
 import io.causeline.report.UnheardJvms;
 import io.causeline.report.study.Period;
 import io.causeline.report.study.Tried;
-import io.causeline.wire.ByteReader;
-import java.util.List;
-import java.util.Set;
-import io.causeline.engine.Engine;
-import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.ByteReader;
 import io.causeline.wire.Sighting;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -35,7 +35,8 @@ final class Trials {
   final AtomicLong decided = new AtomicLong();
 
   Case.Result run(Case drawn) {
-    Case plain = SameVerdicts.lackingOnlyRecords(drawn).without(Twist.LATE_RULES).without(Twist.HASH_ADDED);
+    Case plain =
+        SameVerdicts.lackingOnlyRecords(drawn).without(Twist.LATE_RULES).without(Twist.HASH_ADDED);
     List<String> faults = new ArrayList<>();
     Case.Result result = plain.run(true, monitors -> compare(plain, monitors, faults));
     faults.addAll(result.faults());
@@ -53,7 +54,8 @@ final class Trials {
       }
       tried.violations().stream()
           .filter(it -> !monitors.ledger.reports.containsKey(it.id()))
-          .forEach(it -> faults.add("a trial has a violation of its own: " + tried.rule() + " " + it));
+          .forEach(
+              it -> faults.add("a trial has a violation of its own: " + tried.rule() + " " + it));
     }
   }
 
@@ -61,10 +63,14 @@ final class Trials {
   private record Kept(Engine engine) implements Keepers, Testimony {
     List<Tried.OfRule> tryRules(String text) {
       Situation now = situation();
-      var installed = new Installed.Text("default", Agents.JOINED_AT - 1, text, Agents.PLAN_VERSION);
-      var recorded = new Recorded(new Installed(now.rules(), now.now(), List.of(installed), 0, this));
+      var installed =
+          new Installed.Text("default", Agents.JOINED_AT - 1, text, Agents.PLAN_VERSION);
+      var recorded =
+          new Recorded(new Installed(now.rules(), now.now(), List.of(installed), 0, this));
       StateMemory none = longs -> null;
-      var room = new TrialRoom(64 << 20, none, none, none, 1, task -> new Thread(task).start(), Report::rule);
+      var room =
+          new TrialRoom(
+              64 << 20, none, none, none, 1, task -> new Thread(task).start(), Report::rule);
       try {
         return new RuleTrial(recorded.compile("random", text), recorded, this, room)
             .run(Window.of(Period.ofLast("1d"), now))
