@@ -6,6 +6,8 @@
 
 **Fix.** Once its finalizers have run, a fiber that another's interruption has ended goes on in a frame that has only its start, its deeds and its interrupter. Whoever it then tells gets no more. That also covers the losers of races and time-outs.
 
+The first version lost a scope's members on ZIO 2.0.22 and 2.1.6, which `agent/releases` showed. There a scope's join is put off until the next record, and the deeds were taken before that.
+
 It cannot be done as the interruption begins. A finalizer that was installed after the answer surely follows it.
 
 **Tests.** `*-forgottenRunning-*` in `LibrariesIT.waitsAreNeverRaces`, and the find.

@@ -27,7 +27,8 @@ public final class SourceLines {
   static final long EVERY_MICROS = 100_000;
   static final long REST_MICROS = 4_000_000;
 
-  private static final int LINES_MAX = 64;
+  /** They are searched in turn, so only an actor that has this many pays for them. */
+  private static final int LINES_MAX = 1024;
 
   /** A line that so often in a row shows no caller is taken for no helper's. */
   private static final int CALLER_TRIES = 4;

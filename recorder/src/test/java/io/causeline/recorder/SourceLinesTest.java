@@ -43,6 +43,19 @@ class SourceLinesTest {
     assertThat(asidesInAMinute(5)).isEqualTo(12_000);
   }
 
+  @Test
+  void eachOfManyLinesThatSendOneClassGetsOne() {
+    for (int line = 1; line <= 300; line++) {
+      micros += 200_000;
+      node.flush();
+      context.site = Sites.of("Shop.java", line);
+      node.recorder().send(context, "message");
+    }
+    micros += 200_000;
+    node.flush();
+    assertThat(asides()).isEqualTo(300);
+  }
+
   private long asidesInAMinute(int everyMillis) {
     long before = asides();
     for (int millis = 0; millis < 60_000; millis += everyMillis) {

@@ -164,8 +164,10 @@ public final class Fiber {
     // Its observers run next, and may read other fibers' exits.
     isEnding = false;
     joinChildren();
+    // A join that was put off is made here, and may add to the deeds.
+    Completion whole = Results.ownPast();
     Completion done = deeds.end();
-    end = Results.ownPast();
+    end = whole;
     Group others = siblings;
     if (others != null) {
       siblings = null;
@@ -184,6 +186,8 @@ public final class Fiber {
     }
     isInterrupted = false;
     joinChildren();
+    // As in finish().
+    var unused = Results.ownPast();
     Completion past = Completion.both(cancelledBy, deeds.inAll());
     Continuation.end(run.frame);
     run.frame = Continuation.begin(start, past, null, null);
