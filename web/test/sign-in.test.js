@@ -51,7 +51,12 @@ async function signIn(name, screen) {
 async function clear(token, set) {
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   const address = `${PAGE}/api/v1/sets/${set}/clear`;
-  const response = await fetch(address, { method: "POST", headers, body: "{}" });
+  const { number = 0 } = await (await fetch(`${PAGE}/api/v1/basis`, { headers })).json();
+  const response = await fetch(address, {
+    method: "POST",
+    headers: { ...headers, "Causeline-Basis": String(number) },
+    body: "{}",
+  });
   return `${response.status} ${await response.text()}`;
 }
 
@@ -89,7 +94,10 @@ test("a reader changes nothing, and someone in no group sees nothing", async () 
   const reader = await signIn("bo", "#/rules");
   await reader.getByRole("row", { name: "of-payments" }).waitFor();
   assert.equal(await reader.getByRole("button", { name: "Switch" }).count(), 0);
-  const sent = await reader.request.post(`${PAGE}/api/v1/sets/docks/clear`, { data: {} });
+  const sent = await reader.request.post(`${PAGE}/api/v1/sets/docks/clear`, {
+    data: {},
+    headers: { "Causeline-Basis": "0" },
+  });
   assert.equal(sent.status(), 403);
 
   const stranger = await signIn("cy", "#/rules");

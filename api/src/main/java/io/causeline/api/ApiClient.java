@@ -660,7 +660,7 @@ public final class ApiClient {
   }
 
   /** Each attempt says what it has read, so that none can undo a later change if it is delayed. */
-  public byte[] write(String path, Object body) {
+  byte[] write(String path, Object body) {
     long id = ThreadLocalRandom.current().nextLong();
     Long ofReads = basisOfReads == null ? null : basisOfReads.getAndSet(null);
     long began = ofReads != null ? ofReads : basis();

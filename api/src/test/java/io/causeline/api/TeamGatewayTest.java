@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -207,7 +208,19 @@ class TeamGatewayTest {
     return HTTP.send(request(path, headers).build(), HttpResponse.BodyHandlers.ofString());
   }
 
+  @Test
+  void aChangeWithNoBasisIsRefusedAsByAMonitor() throws Exception {
+    String bearer = "Bearer " + provider.token("sound", "", "ACME\\sre");
+
+    assertThat(postAsItIs("api/v1/sets/docks/clear", "{}", "Authorization", bearer)).isEqualTo(428);
+  }
+
   private static int post(String path, String body, String... headers) throws Exception {
+    Stream<String> basis = Stream.of(Requests.BASIS, "" + monitor.ledger().latestChange());
+    return postAsItIs(path, body, Stream.concat(Stream.of(headers), basis).toArray(String[]::new));
+  }
+
+  private static int postAsItIs(String path, String body, String... headers) throws Exception {
     HttpRequest.Builder request = request(path, headers).header("Content-Type", "application/json");
     request.POST(HttpRequest.BodyPublishers.ofString(body));
     return HTTP.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();

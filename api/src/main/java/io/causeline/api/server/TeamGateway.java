@@ -88,10 +88,7 @@ public final class TeamGateway implements AutoCloseable {
     JsonNode body = WriteRoutes.body(http, JsonNode.class);
     String path = WebGateway.pathOf(http);
     http.contentType("application/json")
-        .result(
-            http.header(Requests.BASIS) == null
-                ? theirs.write(path, body)
-                : theirs.passOn(path, body, WriteRoutes.basisOf(http)));
+        .result(theirs.passOn(path, body, WriteRoutes.basisOf(http)));
   }
 
   public int port() {
