@@ -57,6 +57,7 @@ test("reports appear without a reload, in groups", async () => {
   await page
     .getByRole("heading", { name: `${reports.toLocaleString("en-US")} reports in` })
     .waitFor();
+  await page.getByTitle("Lately").first().waitFor();
   await picture("reports");
   await page.getByRole("link", { name: "Latest chain" }).first().click();
   await page.locator("circle.trigger").waitFor();
@@ -177,6 +178,7 @@ test("a search has its own groups and total, includes To, and names its mistakes
   await page.getByRole("heading", { name: "1 report in 1 group" }).waitFor();
   await page.keyboard.press("Tab");
   assert.equal(await page.locator(":focus").innerText(), report.summary);
+  assert.equal(await page.getByTitle("Lately").count(), 0, "the pace is the whole group's");
 
   await page.goto(`${origin}/#/reports?rule=payd`);
   await page.getByText('No rule is named "payd"').waitFor();

@@ -64,6 +64,10 @@ test("a set's history shows each text, and follows a revert", async () => {
   await cluster.run("rules", "revert", "--set", "docks", "1");
   await page.getByRole("row", { name: "Version 3 Installed" }).waitFor();
   await picture("history");
+
+  await page.getByRole("navigation").getByRole("link", { name: "Changes" }).click();
+  await page.getByRole("row", { name: "rules revert" }).waitFor();
+  await page.goBack();
 });
 
 test("a group shows its mark, and a report why it was quiet", async () => {

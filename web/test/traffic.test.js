@@ -51,6 +51,11 @@ test("a suggested race has its chain, and can be tried", async () => {
   await page.getByText("For example").first().click();
   await page.locator("details[open] [data-event]").first().waitFor();
   await picture("suggest");
+  // A proposal's trial has its own figures, of more time.
+  await page
+    .getByText(/not in \d+ of the \d+ cases that were read/)
+    .first()
+    .waitFor();
 
   await page.getByRole("link", { name: "Edit and try it" }).first().click();
   await page.getByRole("button", { name: "Try" }).click();

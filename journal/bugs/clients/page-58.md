@@ -8,4 +8,4 @@
 
 **Fix.** The result is marked once the form differs. A group has no pace if a search picks only some of it, in the command too. The sentence says that its cases are those that were read.
 
-**Tests.** In `web/test/keeping.js`: "a trial's result is marked after an edit, and is there after Back"; and `LinksTest`.
+**Tests.** In `web/test/keeping.js`: "a trial's result is marked after an edit, and is there after Back". In `page.test.js`: "a search has its own groups and total". In `traffic.test.js`: "a suggested race has its chain". And `LinksTest`.
