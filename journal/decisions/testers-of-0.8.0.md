@@ -38,9 +38,12 @@ Four have been shown and fixed since: [a failed try](../bugs/futures/failed-try-
 
 **Perhaps lost data or notices**
 
-- A backup of a monitor with no vote would be empty, and one of a database with an unnoticed bad block would be bad.
-- A suspect whose gap is withdrawn or deleted gets no ending on a webhook. A restore brings back removed webhooks and lifted limits of retention.
-- Nothing alerts when the witness is down or blind. `webhook_given_up_total` can fall at a restart, and fire its alert for old news.
+Two have been fixed since: [lifted limits of retention](../bugs/recovery/restore-deletes-by-a-lifted-limit.md) and [a total that fell](../bugs/alerts/given-up-total-falls.md).
+
+- A backup of a monitor with no vote would be empty, and one of a database with an unnoticed bad block would be bad. By reading, a restore refuses both, and the monitor finds the bad block as it starts again after the copy. The manual says to look for that. No Causeline program runs during the copy, and going on from the readable rows would leave indexes that name missing reports.
+- A suspect whose gap is withdrawn or deleted gets no ending on a webhook. By reading, nothing is lost. The only gaps that are withdrawn from the ledger are those for unknown classes, which have no suspects. A suspect of a gap that retention deletes was never decided, so `cleared` would be untrue. An ending that is deleted before it is posted counts with its gap in `webhook_given_up_total`.
+- A restore brings back removed webhooks.
+- Nothing alerts when the witness is down or blind.
 - Not tried across an upgrade: the witness's bookmarks, ended histories of text keys, and retention by age.
 
 **Gaps**

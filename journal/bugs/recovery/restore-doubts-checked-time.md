@@ -12,4 +12,4 @@ A monitor that returned soon after a recovery had the same effect for every JVM.
 **Cost.** A match that was open in the backup now always keeps its gap, as the manual says. Before, it was decided if every node's spool reached back to its trigger.
 Going back as before, and leaving out the gaps that concern checked time, would need a pass to know which triggers the backup had settled.
 
-**Test.** `lab/finds/run restore-doubts-checked-time`. The returning monitor has no script.
+**Tests.** `lab/finds/run restore-doubts-checked-time returning-monitor-doubts-checked-time`.

@@ -15,6 +15,15 @@
 
 Holding slots back takes room from the application, so a batch ends early once an eighth of the ring waits. Plans that hash nothing pay two tests of a flag for each record, in the agent's process.
 
-**What is left.** The records of the last moment before a kill, which were never read, and the application's own heap.
+**What is left.** If the agent's process is killed with its JVM, as in a container, the records that it had not yet saved stay in the clear until a successor hands them in. That is about 100 ms of them. So does the application's own heap.
+
+A successor must be able to work out their hashes from the file and the hash key. So the file must hold either the values, or something that the application's thread has made of them with a key.
+
+| Way | Why it was not built |
+|---|---|
+| Mask each payload with a key that dies with the two processes | No successor could read it, so every killed container would have a gap |
+| Mask it with a key that is derived from the hash key | A cipher on the application's thread for each such record, and a new layout of the ring, which 0.8.0's successors cannot read. Only the JVM's user can read the file, and that user can read the hash key too, so it would guard only a copy of the volume |
+
+`lab/finds/run hashed-value-outlives-a-kill` shows it.
 
 **Tests.** The find reads the file of a running JVM. `KilledSegmentTest` kills at random, and demands every hash once.

@@ -4,7 +4,7 @@ Five monitors keep two copies of each slice. Two of them start again with no led
 have room for it only once their archives have dropped their oldest slices. The other three have
 room, so every flow that had a story must still have it.
 
-CONTROL=1 leaves the two room. It needs root, 2 GB of memory for the disks, and about five minutes.
+CONTROL=1 leaves the two room. It needs root, 2 GB of memory for the disks, and about seven minutes.
 """
 
 import sys
