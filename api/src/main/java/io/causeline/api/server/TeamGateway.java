@@ -7,7 +7,6 @@ import io.causeline.api.Connection;
 import io.causeline.api.Guard;
 import io.causeline.api.Query;
 import io.causeline.api.Refusal;
-import io.causeline.api.Requests;
 import io.causeline.api.StudiesClient;
 import io.causeline.api.signin.OidcSettings;
 import io.causeline.api.signin.Person;
