@@ -54,6 +54,13 @@ def range_of(key):
     return next(key_ranges({"k": key}))
 
 
+def is_withdrawn(gap):
+    """That of a class which has come. A reader who saw it close is not told that it has gone."""
+    left = gap.get("checkedLate", {}).values()
+    is_empty = gap["to"] == gap["from"] or (len(left) == 60 and not any(left))
+    return gap["cause"] == "unknown-class" and is_empty
+
+
 def is_own(rule):
     return rule.removesuffix("-b") in NAMES
 
@@ -140,7 +147,8 @@ class Check:
                 if name in self.deleted and (kind, name) in final:
                     broken["P224 a deleted report is back"].append((monitor, name))
                 elif final.get((kind, name), 0) < max(shown, default=0):
-                    if kind == "gap" or not self.may_be_deleted(each[-1].body):
+                    may_go = is_withdrawn if kind == "gap" else self.may_be_deleted
+                    if not may_go(each[-1].body):
                         broken[f"P51 a {kind} is lost"].append((monitor, name))
         by_time = sorted((item.seen, item.position) for item in self.items.values())
         highest = list(itertools.accumulate((it for _, it in by_time), max, initial=0))
@@ -548,10 +556,10 @@ class Check:
                 )
                 if (
                     counts["triggers"] > true["triggers"] + 2 * lossy + cut_short
-                    and name != "seq"
+                    and not name.endswith("seq")
                     or (
                         counts["triggers"] < true["triggers"] - len(self.unsent)
-                        and name != "seq"
+                        and not name.endswith("seq")
                         and not lossy
                     )
                 ):
@@ -731,6 +739,8 @@ class Check:
             for name, each in self.versions["gap"].items():
                 gap = each[-1].body
                 if alerting & set(gap["rules"]) and each[-1].seen < record["final at"]:
+                    if is_withdrawn(gap) and (name not in gaps or gaps[name]["to"]):
+                        continue
                     if name not in gaps:
                         self.broken["P113 a webhook lacks a gap"].append(
                             (hook, *self.gap_text(gap), self.at(each[-1].seen))

@@ -94,8 +94,9 @@ class Clients:
 
     def insist(self, path, body=None):
         def attempt():
-            code, answer = self.ask(path, body, timeout=3)
-            return [answer] if code not in (0, 503) else []
+            # A change whose basis came from a monitor that was behind gets 409, and is repeated.
+            code, answer = self.ask(path, body, timeout=3, allowed=[409] * (body is not None))
+            return [answer] if code not in (0, 409, 503) else []
 
         self.record["counts"]["changes"] += body is not None
         return (wait_for(attempt, 150, 0.1) or [self.breach("nobody answers", path) or {}])[0]

@@ -12,7 +12,7 @@ class Truth(oracle.Truth):
     greatest order, and a verdict is judged only if both give it."""
 
     def __init__(self, folder, killed, cuts):
-        probes, self.stashed = [], {}
+        probes, self.stashed, first_stashed = [], {}, {}
         with tempfile.TemporaryDirectory() as plain:
             for path in Path(folder).glob("truth-*"):
                 lines = path.read_text().split("\n")[:-1]
@@ -24,6 +24,13 @@ class Truth(oracle.Truth):
                 )
                 for words in (it.split() for it in lines if " stash " in it):
                     self.stashed[int(words[6])] = int(words[0]) / 1e6, int(path.name.split("-")[2])
+                firsts = {}
+                for words in map(str.split, lines):
+                    if words[1] != "start":
+                        firsts.setdefault(int(words[3]), words)
+                first_stashed |= {
+                    life: int(it[6]) for life, it in firsts.items() if it[1] == "stash"
+                }
             super().__init__(plain, killed)
         self.greatest, self.found_gone, self.probes = True, 0, set(probes)
         self.sure, self.maybe, kids = (collections.defaultdict(list) for _ in range(3))
@@ -34,6 +41,11 @@ class Truth(oracle.Truth):
                     e.k = int(e.actor[4:])
                     self.by_key[e.k].append(e)
                     self.by_key[e.k].sort(key=lambda it: it.t)
+        # An entity starts after the message that starts it, even if it then stashes that.
+        starts = {e.life: e for e in self.events if e.what == "start"}
+        for life, number in first_stashed.items():
+            if sent := self.named.get(("send", number)):
+                self.sure[starts[life]].append(sent)
         for number in probes:
             asked, answer = self.named["send", number], self.named.get(("receive", number))
             for e in self.by_key[asked.k] if answer else ():
@@ -70,7 +82,7 @@ class Truth(oracle.Truth):
     def verdicts(self, name, e, window):
         found = []
         for self.greatest in (False, True):
-            triggers = name != "seq" or e in self.triggers(name, e.k)
+            triggers = not name.endswith("seq") or e in self.triggers(name, e.k)
             slacks = (-oracle.SLACK, oracle.SLACK)
             found += [self.violated(name, e, window + it) if triggers else None for it in slacks]
         return found

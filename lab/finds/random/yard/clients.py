@@ -105,7 +105,8 @@ class Clients:
         monitor = self.dice.choice(self.cluster.members) if monitor is None else monitor
         code, answer = self.cluster.http(monitor, path, body, 4)
         self.record.counts["requests"] += 1
-        if code not in (0, 200, 503):
+        # A change whose basis came from a monitor that was behind gets 409, and is repeated.
+        if code not in (0, 200, 503) and not (code == 409 and body is not None):
             self.breach("an odd status code", monitor, path, code, answer)
         return code, answer
 

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -102,6 +103,22 @@ class StoryTest {
           .containsExactly(scene.reports().get(0).id());
       assertThat(story.notes()).anyMatch(note -> note.endsWith(": paid."));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "removed-race-names-both-events", withExceptions = AssertionError.class)
+  void aRemovedRuleNamesOnlyTheTriggerOfARace() throws RuleException {
+    scene.apply(
+        "rule race { when any sends Release(shipment: s)"
+            + " must not be concurrent with any sends Ack(shipment: s) within 2s }");
+    scene.pass(ofSeconds(8));
+    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    send(new Release(7));
+    scene.apply("rule other { never Dock fails }");
+
+    assertThat(tell(SEVEN).verdicts())
+        .extracting(Verdict::trigger)
+        .containsExactly(scene.reports().get(0).trigger());
   }
 
   @Test
