@@ -19,17 +19,17 @@ class HotPartitionTest {
   }
 
   @Test
-  void oneThatTakesMostOfTheTimeStaysWhileItIsALittleLate() {
+  void oneThatTakesMostOfTheTimeStaysWhileItsReportsAreInTime() {
     afterASecond(800, 0);
 
-    assertThat(afterASecond(800, 3)).isCloseTo(0.8, within(0.01));
+    assertThat(afterASecond(800, 6)).isCloseTo(0.8, within(0.01));
   }
 
   @Test
   void itMayMoveOnceItHasFallenFarBehindHere() {
     afterASecond(800, 0);
 
-    assertThat(afterASecond(800, 6)).isZero();
+    assertThat(afterASecond(800, 9)).isZero();
   }
 
   @Test
@@ -37,7 +37,7 @@ class HotPartitionTest {
     afterASecond(800, 0);
     hot.review(now, Map.of(1, 0L, 2, 0L));
 
-    assertThat(afterASecond(800, 6)).isGreaterThan(0.5);
+    assertThat(afterASecond(800, 9)).isGreaterThan(0.5);
   }
 
   /** The other two partitions take 100 ms each, and are in time. */

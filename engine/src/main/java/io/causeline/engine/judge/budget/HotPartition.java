@@ -11,13 +11,13 @@ import java.util.Map;
  */
 public final class HotPartition {
   /** What was spent counts for about this long. */
-  private static final long REMEMBERED_MICROS = 2 * Timing.RETRY;
+  private static final long REMEMBERED_MICROS = Timing.RETRY;
 
   /** Of fewer partitions, one always takes half the time. */
   private static final int PARTITIONS_MIN = 3;
 
-  /** If it has fallen this far behind here, a faster monitor may yet bring it back in time. */
-  private static final long LAG_MAX = Timing.NODE_SILENT;
+  /** A move costs seconds, so a faster monitor is tried only once its reports are late anyway. */
+  private static final long LAG_MAX = Timing.OVERDUE;
 
   private final double[] micros = new double[Keys.PARTITIONS];
   private final boolean[] wasInTimeHere = new boolean[Keys.PARTITIONS];
