@@ -272,6 +272,18 @@ class CheckerTest(unittest.TestCase):
         self.add("rules", 30, code=500, error="oops")
         self.expect("errors-are-documented")
 
+    def test_a_change_is_refused_only_beside_another(self) -> None:
+        self.add("apply", 30, code=409, error="overtaken", text="two")
+        self.expect("errors-are-documented")
+        self.add("apply", 30, code=503, error="no majority", text="three")
+        self.expect()
+
+    def test_a_refused_change_has_no_effect(self) -> None:
+        self.add("apply", 30, code=409, error="overtaken", text="two")
+        self.add("apply", 30, code=503, error="no majority", text="three")
+        self.add("rules", END + 1, number=4, text="two")
+        self.expect("errors-are-documented")
+
     def test_gap_from_long_ago(self) -> None:
         self.versions["g2"] = {"gap": gap(id="late")}
         self.add("feed", END + 1, after=2, changes=[[3, "g2"]], next=3, more=False)

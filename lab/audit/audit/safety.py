@@ -177,8 +177,23 @@ def errors_are_documented(history: History) -> Iterator[str]:
     for op in ("status", "feed", "report", "list", "rules", "apply", *SWEEPS):
         allowed = (NO_ANSWER, 200) if op == "status" else (NO_ANSWER, 200, 404, 503)
         for call in history.calls[op]:
-            if call["code"] not in allowed or (call["code"] != 200 and not call["error"]):
+            is_known = call["code"] in allowed or was_overtaken(history, call)
+            if not is_known or (call["code"] != 200 and not call["error"]):
                 yield f"{where(call)} answered {call['code']}: {call['error']}"
+
+
+def was_overtaken(history: History, call: Json) -> bool:
+    """Of two changes that are under way together, one may be refused. It must then change nothing."""
+    return (
+        (call["op"], call["code"]) == ("apply", 409)
+        and all(read["text"] != call["text"] for read in history.answered("rules"))
+        and any(
+            other["sent"] < call["got"]
+            and other["code"] != 409
+            and (other["got"] > call["sent"] or other["code"] != 200)
+            for other in history.calls["apply"]
+        )
+    )
 
 
 def ids_in(history: History, call: Json) -> set[str]:
