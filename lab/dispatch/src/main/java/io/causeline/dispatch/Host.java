@@ -81,8 +81,7 @@ final class Host implements Context {
     if (!stopping && !site.isEnding()) {
       lane.signalled();
     }
-    lane.stop();
-    site.liveActors().decrement();
+    site.stopped(context.getSelf(), lane.stop());
   }
 
   void flush() {

@@ -82,8 +82,8 @@ final class Lane {
     write(truth -> truth.fail(number));
   }
 
-  void stop() {
-    write(truth -> truth.stop(number));
+  long stop() {
+    return log == null ? EventIds.NONE : log.stop(number);
   }
 
   private void write(Consumer<TruthLog> entry) {

@@ -17,6 +17,7 @@ import org.apache.pekko.actor.typed.ActorSystem;
 import org.apache.pekko.actor.typed.Behavior;
 import org.apache.pekko.actor.typed.RecipientRef;
 import org.apache.pekko.actor.typed.SupervisorStrategy;
+import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.javadsl.Behaviors;
 import org.apache.pekko.cluster.sharding.typed.ClusterShardingSettings;
 import org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding;
@@ -32,6 +33,7 @@ final class Site {
   private final int index;
   private final World world;
   private final @Nullable TruthLog truth;
+  private final @Nullable LostLetters lostLetters;
   private final boolean eventSourced;
   private final Races races;
   private final Map<Kind, EntityTypeKey<Object>> entityTypes = new EnumMap<>(Kind.class);
@@ -46,6 +48,7 @@ final class Site {
     this.index = index;
     this.world = world;
     this.truth = truth;
+    lostLetters = truth == null ? null : new LostLetters(truth);
     this.eventSourced = eventSourced;
     for (Kind kind : Kind.values()) {
       if (!kind.isNodeLocal()) {
@@ -59,8 +62,8 @@ final class Site {
         context -> {
           localActors.put(Kind.GATEWAY, context.spawn(actor(Kind.GATEWAY, index), name(index)));
           localActors.put(Kind.PRINTER, context.spawn(Behaviors.stopped(), "printer"));
-          if (truth != null) {
-            LostLetters.log(context.getSystem(), truth);
+          if (lostLetters != null) {
+            lostLetters.listenTo(context.getSystem());
           }
           startRegions(context.getSystem());
           return Behaviors.empty();
@@ -76,6 +79,14 @@ final class Site {
   void end(ActorSystem<?> system) {
     ending = true;
     system.terminate();
+  }
+
+  /** What is sent to this actor from now on is lost because of that stop. */
+  void stopped(ActorRef<?> actor, long stop) {
+    if (lostLetters != null) {
+      lostLetters.stopped(Adapter.toClassic(actor), stop);
+    }
+    liveActors.decrement();
   }
 
   boolean isEnding() {

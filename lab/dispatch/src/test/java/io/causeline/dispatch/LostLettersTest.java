@@ -26,7 +26,7 @@ class LostLettersTest {
   /** A member that has downed itself has no actors left, but its load goes on. */
   @Test
   @Timeout(120)
-  void aLetterIsLoggedWhenNoActorLives() throws Exception {
+  void aLetterIsLoggedAfterItsRecipientsStopWhenNoActorLives() throws Exception {
     Load load = new Load(100, 1, 0, List.of(), Load.Burst.NONE);
     TruthLog log = TruthLog.inMemory(0, "only", FreightTruth.schema(load), () -> 0);
     Site site = new Site(0, new World(1, load, 100), log, false, new Races(1));
@@ -45,9 +45,14 @@ class LostLettersTest {
 
     List<TruthEvent> events = new ArrayList<>();
     Truth.of(List.of(log)).forEachInCausalOrder(events::add);
-    assertThat(events)
-        .filteredOn(event -> event.kind() == EventKind.DEAD_LETTER)
-        .extracting(TruthEvent::cause)
-        .containsExactly(send);
+    TruthEvent letter = theOnly(EventKind.DEAD_LETTER, events);
+    assertThat(letter.cause()).isEqualTo(send);
+    TruthEvent finding = theOnly(EventKind.WAIT, events);
+    assertThat(finding.cause()).isEqualTo(theOnly(EventKind.STOP, events).id());
+    assertThat(finding.lane()).isEqualTo(letter.lane());
+  }
+
+  private static TruthEvent theOnly(EventKind kind, List<TruthEvent> events) {
+    return assertThat(events).filteredOn(event -> event.kind() == kind).singleElement().actual();
   }
 }
