@@ -108,17 +108,21 @@ class StoryTest {
   @Test
   @ExpectedToFail(value = "removed-race-names-both-events", withExceptions = AssertionError.class)
   void aRemovedRuleNamesOnlyTheTriggerOfARace() throws RuleException {
-    scene.apply(
-        "rule race { when any sends Release(shipment: s)"
-            + " must not be concurrent with any sends Ack(shipment: s) within 2s }");
-    scene.pass(ofSeconds(8));
-    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
-    send(new Release(7));
-    scene.apply("rule other { never Dock fails }");
+    var race =
+        new Scene(
+            "rule race { when any sends Release(shipment: s)"
+                + " must not be concurrent with any sends Ack(shipment: s) within 2s }");
+    race.pass(ofSeconds(3));
+    race.west.start("Payment", 7).wakes().sends(new Ack(7));
+    race.east.start("Dock", 1).wakes().sends(new Release(7));
+    race.pass(ofSeconds(8));
+    race.apply("rule other { never Dock fails }");
+    Story story =
+        race.engine.story(SEVEN, captured, all -> new SceneSources(race, all, size -> {}, 0));
 
-    assertThat(tell(SEVEN).verdicts())
+    assertThat(story.verdicts())
         .extracting(Verdict::trigger)
-        .containsExactly(scene.reports().get(0).trigger());
+        .containsExactly(race.reports().get(0).trigger());
   }
 
   @Test
