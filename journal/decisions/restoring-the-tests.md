@@ -27,12 +27,12 @@
 | T4, `PingsTest` | We took its deleted case for a freeze of 0.6 s. It is one of 0.4 s, and lives on as a row of another test | freeze-behind-a-slow-link has 0.6 s | It fails |
 | The assumptions with no test | | Also brief-freeze and misspelt-as-another-class | Both fail |
 | T5, the stand-in for the overdue gap | All lateness beside late nodes, and waits that add up in strict mode | Neither. Four seeds are open again: seed-100000008863, seed-140030007698, seed-150010075194 and K13-2001800835 | Nodes are awaited for 12 s: 0 and 7 of 30 fail |
-| T6, a removed node's batches | No suspect from any that came after the removal | One is owed from each batch that was taken. A gone node's are refused, as by a monitor, which also mends seed-770450 | They are ignored: 0 and 3 of 500 lack a suspect. The weak form ran on two of those three |
+| T6, a removed node's batches | No suspect from any that came after the removal | One is owed from each batch that was taken. A gone node's do not count, since a monitor refuses them, which also mends seed-770450 | They are ignored: 0 and 3 of 500 lack a suspect. The weak form ran on two of those three |
 | T6, a gap over a decided trigger | It was excused in strict mode too | seed-190000000213 is open | It fails |
 | T9, `lab/check upgrade` | | It had been restored, and is as before f036c83ee | None |
 | T10, old checkpoints and agents | The checkpoints had been restored. But old-agents demanded that 0.8.0's agent be refused too | That agent must give every report. `DeadNodeSearchTest` stays, since the spools of 0.7.0 are not read | None |
 | T12, refused findings | Another test had a refusal all along, but checked the gaps that followed with `allMatch`, which an empty list passes | It demands the refusal, a gap from the new engine, and recovery | The refused engine goes on: passes, fails |
-| T13, `BothPaths` | Any end of a silence, and any difference on a slow network | The ends agree within twice the clocks' error. On a slow network all agrees, unless a path has a gap | One path's silence ends a minute later: 0 and 19 of 20 fail |
+| T13, `BothPaths` | Any end of a silence, and any difference on a slow network | The ends agree within twice the clocks' error. On a slow network all agrees, unless both the numbers of messages and the gaps differ | One path's silence ends a minute later: 0 and 19 of 20 fail |
 | T14, a race's suspect | It could omit any value but the trigger's | Only one that another possible `when` event has otherwise. Nine matches stay, [as the contract needs](../bugs/tests/checks-that-allow-more-than-their-reason.md) | `RaceSuspectsTest`: passes, fails |
 | T15, the agent's `App` | An agent that gives up a healthy monitor | The notices are hidden only as often as the test's monitor was silent for 1.1 s | The agent gives it up once: the new form fails |
 | T17, `Churn` | A gap over time that had read as healthy | It is checked again. Seeds 0 to 5 pass, and gone-and-unread is still open | Each gap begins 40 s earlier: the new form fails |
@@ -54,6 +54,7 @@
 
 - For T12 we put a silence among the held findings, to have the ledger refuse monitors that keep their partitions. It refused none: the time that a gap is held against cannot pass a partition whose findings are held.
 - With no stand-in beside late nodes, seed 8000000072 was 0.3 s late. The test's monitors slept for 2 s past the end of a wait of 8.4 s, so they now take a turn there. With lost batches too, waits do add up (seed 8000004380, 10.13 s), and the stand-in stays outside strict mode.
+- Two replacements asked for less than the originals, as a second person's planted faults showed. T6 first kept a gone node's batches from the engines, though a real one can get them. T13 first let any gap excuse any difference on a slow network. Both are mended.
 - Early stamps alone caught neither mutant in 500 cases, since a random actor soon hears from another node. It took rules that a denied order breaks.
 
 ## Runs

@@ -27,7 +27,8 @@ final class BothPaths {
 
   /**
    * A question that the short path saves changes when a slow or lossy network delivers all later
-   * messages, and so what comes too late. There the paths may differ, but only if one has a gap. So
+   * messages, and so what comes too late. There the paths may differ, but only if they have sent
+ * different numbers of messages, and their gaps show it. So
    * such a case also runs on a prompt network, where they must agree.
    */
   Case.Result run(Case drawn) {
@@ -52,9 +53,9 @@ final class BothPaths {
     if (quick != null && general != null) {
       taken.addAndGet(quick.engine.judgedQuickly());
       takenThoughOff.addAndGet(general.engine.judgedQuickly());
-      if (isPrompt || (quick.ledger.gaps.all().isEmpty() && general.ledger.gaps.all().isEmpty())) {
-        differences(quick.ledger, general.ledger, quick.agents.clockError)
-            .forEach(part -> faults.add("the short path changes the " + part));
+      List<String> parts = differences(quick.ledger, general.ledger, quick.agents.clockError);
+      if (isPrompt || quick.network.carried() == general.network.carried() || !parts.contains("gaps")) {
+        parts.forEach(part -> faults.add("the short path changes the " + part));
       }
     }
     return new Case.Result(result.outcome(), faults, result.claims());

@@ -57,7 +57,7 @@ final class Monitors {
   final GivenUp givenUp = new GivenUp();
   Consumer<Monitors> afterTurn = monitors -> {};
 
-  /** The batches that were not refused. */
+  /** The batches that no intake would refuse. */
   final List<Arrival> taken = new ArrayList<>();
 
   final Agents agents;
@@ -65,7 +65,7 @@ final class Monitors {
   private final Dice dice;
   private final int monitors;
   final Engine engine;
-  private final Network network;
+  final Network network;
   private final Crashes crashes;
   private final List<InstalledRule> rules = new ArrayList<>();
   private final long rulesEndAt;
@@ -171,10 +171,11 @@ final class Monitors {
         turn(waiting);
       }
       now = Math.max(now, arrival.at());
-      // As in a monitor, a node that is gone has its batches refused.
+      // A gone node's batch is refused, so nothing is owed for it. But an engine may still get
+      // it, from an intake that has not yet heard of that end.
+      waiting.add(arrival.batch());
       if (roster.get(arrival.node() - 1).status() != Status.GONE) {
         take(arrival);
-        waiting.add(arrival.batch());
       }
       if (dice.percent(50) || now > lastTurn + 500_000) {
         lastTurn = now;

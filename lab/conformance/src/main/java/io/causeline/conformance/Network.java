@@ -25,6 +25,7 @@ final class Network implements Engine.Network {
   private final Map<List<Integer>, Long> lastDue = new HashMap<>();
   private long now;
   private long sent;
+  private long carried;
 
   Network(Set<Twist> twists, Dice dice, long runEnd) {
     this.dice = dice;
@@ -38,6 +39,7 @@ final class Network implements Engine.Network {
 
   @Override
   public void carry(int from, int to, Runnable delivery) {
+    carried++;
     if (from != to && now >= losesFrom && now < losesUntil && dice.percent(30)) {
       return;
     }
@@ -57,6 +59,11 @@ final class Network implements Engine.Network {
     while (nextDue() <= now) {
       letters.remove().delivery.run();
     }
+  }
+
+  /** How many messages it has been given. */
+  long carried() {
+    return carried;
   }
 
   long nextDue() {
