@@ -28,8 +28,8 @@ final class BothPaths {
   /**
    * A question that the short path saves changes when a slow or lossy network delivers all later
    * messages, and so what comes too late. There the paths may differ, but only if they have sent
- * different numbers of messages, and their gaps show it. So
-   * such a case also runs on a prompt network, where they must agree.
+   * different numbers of messages, and their gaps show it. So such a case also runs on a prompt
+   * network, where they must agree.
    */
   Case.Result run(Case drawn) {
     Case prompt = drawn.without(Twist.SLOW_NETWORK).without(Twist.LOST_MESSAGES);
@@ -54,7 +54,9 @@ final class BothPaths {
       taken.addAndGet(quick.engine.judgedQuickly());
       takenThoughOff.addAndGet(general.engine.judgedQuickly());
       List<String> parts = differences(quick.ledger, general.ledger, quick.agents.clockError);
-      if (isPrompt || quick.network.carried() == general.network.carried() || !parts.contains("gaps")) {
+      if (isPrompt
+          || quick.network.carried() == general.network.carried()
+          || !parts.contains("gaps")) {
         parts.forEach(part -> faults.add("the short path changes the " + part));
       }
     }
