@@ -278,6 +278,18 @@ class CheckerTest(unittest.TestCase):
         self.add("apply", 30, code=503, error="no majority", text="three")
         self.expect()
 
+    def test_a_failed_change_overtakes_none_once_a_later_one_is_acknowledged(self) -> None:
+        self.add("apply", END + 1, code=503, error="no majority", text="three")
+        self.add("apply", END + 5, code=409, error="overtaken", text="two", basis=5)
+        self.expect()
+        self.add("apply", END + 3, text="four", basis=4)
+        self.expect("errors-are-documented")
+
+    def test_a_change_with_an_old_basis_may_be_refused(self) -> None:
+        self.add("apply", END + 1, text="three", basis=4)
+        self.add("apply", END + 5, code=409, error="overtaken", text="two", basis=4)
+        self.expect()
+
     def test_a_refused_change_has_no_effect(self) -> None:
         self.add("apply", 30, code=409, error="overtaken", text="two")
         self.add("apply", 30, code=503, error="no majority", text="three")

@@ -155,8 +155,10 @@ class Recorder:
         """Changes only a comment, so that `verify` can still judge the run by one set of rules."""
         if re.search(r"^rule ", self.rules_text, re.MULTILINE):
             text = f"{self.rules_text.split(RULES_MARK)[0]}{RULES_MARK}{self.now()}\n"
+            # The monitor may have closed an idle connection, which would then give no basis.
+            client.connection.close()
             call, _ = self.ask(client, "apply", "rules", {"name": "audit.rules", "text": text})
-            self.write(call | {"text": digest.fingerprint(text)})
+            self.write(call | {"text": digest.fingerprint(text), "basis": client.basis})
 
     def ask(
         self, client: Client, op: str, path: str, body: Json | None = None, note: str = ""

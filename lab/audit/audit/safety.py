@@ -189,11 +189,24 @@ def was_overtaken(history: History, call: Json) -> bool:
         and all(read["text"] != call["text"] for read in history.answered("rules"))
         and any(
             other["sent"] < call["got"]
-            and other["code"] != 409
-            and (other["got"] > call["sent"] or other["code"] != 200)
+            and (acts_until(history, other) > call["sent"] or is_past_basis(other, call))
             for other in history.calls["apply"]
         )
     )
+
+
+def is_past_basis(change: Json, refused: Json) -> bool:
+    """A monitor that is behind gives an old basis, and one that is away gives none."""
+    is_later: bool = change.get("basis", -1) >= refused.get("basis", math.inf)
+    return is_later and change["code"] == 200
+
+
+def acts_until(history: History, change: Json) -> float:
+    """One with no sure answer may take effect until a later one is acknowledged."""
+    if change["code"] not in (NO_ANSWER, 503):
+        return float(change["got"]) if change["code"] == 200 else -math.inf
+    later = (it["got"] for it in history.answered("apply") if it["sent"] > change["got"])
+    return min(later, default=math.inf)
 
 
 def ids_in(history: History, call: Json) -> set[str]:
