@@ -2,7 +2,7 @@
 """Checks the findings of a run of `awkward` against the services' own logs.
 
     check.py FOLDER decided    every violation must have its report, and there must be no gap
-    check.py FOLDER late       the same, but for gaps from before any JVM had a rule's names
+    check.py FOLDER late       the same, but for the keys that were paid before any JVM had a dock
     check.py FOLDER flagged    a gap may cover a violation in place of its report
 """
 
@@ -125,13 +125,19 @@ def position_of(event: Json) -> str | None:
     return None
 
 
+def is_of_late_docks(gap: Json) -> bool:
+    """Only the payments' own keys are in doubt before the docks start, and only for one rule."""
+    is_bounded = bool(gap["to"] and gap.get("keys"))
+    return is_bounded and (gap["cause"], gap["rules"]) == ("unknown-class", ["paid-is-released"])
+
+
 def main(folder: Path, demand: str) -> int:
     truth, reports, gaps = Truth(folder), findings(folder, "reports"), findings(folder, "gaps")
     results = Counter(check_verdicts(truth, reports, gaps))
     for report in reports:
         results.update(check_links(truth, report))
     wrong = [result for result in results if result[0].isupper()]
-    needless = [gap for gap in gaps if demand != "late" or gap["cause"] != "unknown-class"]
+    needless = [gap for gap in gaps if demand != "late" or not is_of_late_docks(gap)]
     if demand != "flagged" and (needless or not results["true links"]):
         wrong.append("A GAP in a healthy run" if needless else "NO LINK was checked")
     if demand == "late" and results["violations under a gap"]:
