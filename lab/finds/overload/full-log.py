@@ -1,14 +1,19 @@
 """full-log: a burst outlasts the monitors' logs, which must drop their oldest time under a gap, and go on checking.
 
-With `room`, the archives have room for the burst, so nothing may be dropped.
+With `room`, the archives have room for the burst, so nothing may be dropped. Nor may it with
+`room uneven`, where only two of the five have it, or with `room tight`, on nearly full disks, which needs root.
 
 It needs 5 cores and about four minutes. Five monitors share two of them. CONTROL=1 leaves the burst out.
 """
 
+import contextlib
 import sys
 import time
 
 sys.dont_write_bytecode = True
+sys.path += ["lab/finds/recovery"]
+from disks import small_disks
+from harness.network import own_namespaces
 from harness.script import CONTROL, give_up, say
 from harness.setups.overload import LoadedCluster, rules
 
@@ -17,8 +22,20 @@ ROOM = "room" in sys.argv
 OWN, ARCHIVE = (32, 4000) if ROOM else (20, 16)
 LOG_MEGABYTES, SEGMENT_MEGABYTES = OWN + ARCHIVE * 3 // 4, 8
 BURST = "" if CONTROL else " --burst 30 --burst-start 10 --burst-seconds 45"
+TIGHT_DISK_MEGABYTES = 520  # Less than three times its reserve is ever free.
 
-with LoadedCluster(2, options=["--log-size", f"{OWN}m", "--archive-size", f"{ARCHIVE}m"]) as c:
+
+class Logs(LoadedCluster):
+    def monitor_command(self, monitor: int) -> list[object]:
+        archive = 16 if "uneven" in sys.argv and monitor < 3 else ARCHIVE
+        return [*super().monitor_command(monitor), "--archive-size", f"{archive}m"]
+
+
+if "tight" in sys.argv:
+    own_namespaces(["--mount"])
+with Logs(2, options=["--log-size", f"{OWN}m"]) as c, contextlib.ExitStack() as disks:
+    if "tight" in sys.argv:
+        disks.enter_context(small_disks(TIGHT_DISK_MEGABYTES, *map(c.data, c.members)))
     c.up()
     sim = c.sim(
         "--rate 8000 --actors 100000 --ramp 10 --seconds 100" + BURST, rules("reference"), heap="2g"

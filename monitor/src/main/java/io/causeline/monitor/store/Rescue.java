@@ -90,9 +90,12 @@ public final class Rescue {
         .forEach(it -> percents.put(it.name(), it.latest().log().backlogPercent()));
     percents.put(around.peers().self(), store.backlogPercent());
     long tight = percents.values().stream().filter(it -> it >= PieceStore.TIGHT_PERCENT).count();
-    if (tight < MonitorState.COPIES || !around.isLatest(view) || store.hasBacklog()) {
+    if (tight < MonitorState.COPIES) {
       underWay.clear();
+      next = 0;
       return false;
+    } else if (!around.isLatest(view) || store.hasBacklog()) {
+      return !underWay.isEmpty();
     }
     // Later slices may still have pieces on their way, but a slow node must not hold up the rest.
     long sent = marks.allSentThrough(view, view.rosterTime());
