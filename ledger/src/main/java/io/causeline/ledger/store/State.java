@@ -337,11 +337,10 @@ public final class State {
           String refused = Layout.refusedBy(list);
           writing.keysUnder(refused).forEach(change -> writing.delete(refused + change));
         }
-        if (OldEntries.countsRemovedWebhooks(head.entryFormat)) {
+        long missed = MissedNews.of(old.cursor(), head.cursors, head.missed);
+        if (missed > 0 && OldEntries.countsRemovedWebhooks(head.entryFormat)) {
           long before = head.cursors.getOrDefault(MissedNews.OF_REMOVED, 0L);
-          head.advance(
-              MissedNews.OF_REMOVED,
-              before + MissedNews.of(old.cursor(), head.cursors, head.missed));
+          head.advance(MissedNews.OF_REMOVED, before + missed);
         }
       }
     }
