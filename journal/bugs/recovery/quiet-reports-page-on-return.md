@@ -8,4 +8,6 @@
 
 **Fix.** They go back with their triage and their time. Only one that was still `waiting` is judged anew.
 
-**Tests.** `lab/finds/run quiet-reports-page-on-return`, and `QuietReportsTest.aReportThatARecoveryGaveUpReturnsAsItWas`.
+**What the fix broke.** A report that came back as `regressed` was not counted for its mark, so its group still read as resolved. A second tester found that within minutes. One that has alerted now counts as a new one would.
+
+**Tests.** `lab/finds/run quiet-reports-page-on-return returned-regression-stays-resolved`, and `QuietReportsTest`.

@@ -43,6 +43,15 @@ final class ReportTriage {
         : onJoining(group, report);
   }
 
+  /** For one that a recovery had given up. It stays quiet or not, but may show a bug's return. */
+  @Nullable Triage onReturning(@Nullable Triage was, StoredGroup group, PackedReport report) {
+    if (Triage.isQuiet(was)) {
+      return was;
+    }
+    Triage next = was == null ? whileGrowing(group, report) : forGood(group, report);
+    return next == Triage.REGRESSED ? next : was;
+  }
+
   private @Nullable Triage byMarks(StoredGroup group, PackedReport report) {
     GroupMarks marks = marksOf(group);
     if (marks.all().isEmpty()) {

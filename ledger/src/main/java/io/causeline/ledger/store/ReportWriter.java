@@ -107,7 +107,7 @@ final class ReportWriter {
     StoredGroup group = joinGroup(report);
     Triage first =
         before != null && before.triage() != Triage.WAITING
-            ? before.triage()
+            ? triage.onReturning(before.triage(), group, report)
             : wasSuspect ? triage.onProving(group, report) : triage.onJoining(group, report);
     head.reports++;
     CountWriter.addReport(report, Triage.isQuiet(first), head);

@@ -1,5 +1,7 @@
 package io.causeline.ledger.store;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -101,6 +103,23 @@ class QuietReportsTest {
     Report back = store.query(it -> it.report(report.id())).orElseThrow();
     assertThat(back.triage()).isEqualTo(was);
     assertThat(back.acknowledgedAt()).isEqualTo(Times.instant(then));
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @EnumSource(names = "REGRESSED")
+  void aRegressionThatReturnsShowsInItsGroup(@Nullable Triage was) {
+    add(missing());
+    mark(NEVER, GroupMark.State.RESOLVED, 0);
+    Report after = missing();
+    PackedReport packed = PackedReport.of(after);
+
+    store.apply(
+        new Command.Returned(
+            List.of(new Layout.StoredReport(7, packed.group(), null, packed, store.now, was, 0))));
+
+    assertThat(afterAWait(after, /* checked= */ true)).isEqualTo(Triage.REGRESSED);
+    assertThat(states()).containsExactly(GroupMark.State.REGRESSED);
   }
 
   @Test
