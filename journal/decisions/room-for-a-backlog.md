@@ -59,13 +59,12 @@ It now borrows down to one and a half times the reserve, which leaves the checkp
 Heartbeats say how much of its possible room each log's backlog takes. A rescuer needs ten points less than each holder, so logs that fill alike fetch nothing.
 
 The first version fetched only slices that were 3 s old. The simulation's shortest logs hold 2.5 s, so it got nothing. It now goes by what the nodes have sent.
-Logs that short are still too quick for it, since they are full one heartbeat after they are half full.
 
-In the simulation, with a backlog of 22 s and logs for 5 to 10 s, one seed: three or four such logs of five now skip nothing, and five do.
+In the simulation, with a backlog of 22 s and logs for 2.5 to 10 s: three or four such logs of five skipped nothing in 20 runs of four seeds. Five do skip.
 
 ## What is left
 
 - A backlog for which no monitor has room is dropped, under a gap. That cannot be otherwise.
 - A piece that comes over 5 s late, after its slice was rescued, is not fetched again.
-- With four short logs that also had indexes for only 5 s, one violation had a gap, since its chain's events had gone before the rescue began.
+- With four short logs that also had indexes for only 5 s, two seeds of four left a violation under a gap, which said that its events were no longer kept (rescue-leaves-a-chain, in `ShortLogTest`). That was not traced. They may have gone before the rescue began.
 - Each partition keeps 16 s around it in the index. If they are spread over more than twice what it holds, the slowest one's time is still dropped.

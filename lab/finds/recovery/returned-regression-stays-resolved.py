@@ -10,7 +10,6 @@ import collections
 import json
 import sys
 import time
-from pathlib import Path
 
 sys.dont_write_bytecode = True
 from harness.script import CONTROL, give_up, say, wait_for
@@ -18,7 +17,6 @@ from harness.setups.upkeep import PAID
 from left_out import Recovered
 
 with Recovered() as rig:
-        rig.home = Path(rig.program).parent
 
     def states() -> list[str]:
         groups = rig.administer("reports", "--groups", "--json").stdout.splitlines()

@@ -1,5 +1,6 @@
 package io.causeline.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.causeline.simulation.Timeline.MILLI;
 import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,7 @@ class ShortLogTest {
   @ParameterizedTest(name = "{0} logs of {1} KB are shorter than the backlog")
   @CsvSource({
     "2, 8, 60, false",
+    "3, 8, 60, false",
     "3, 32, 60, false",
     "4, 32, 100000, false",
     "5, 32, 100000, true",
@@ -22,7 +24,20 @@ class ShortLogTest {
   })
   void timeIsSkippedOnlyIfNoLogHasRoomForIt(
       int shortLogs, int kilobytes, int pieces, boolean skips) {
-    var world = new World(1);
+    playBacklog(1, shortLogs, kilobytes, pieces, skips);
+  }
+
+  /** About every second seed fails. */
+  @Test
+  @ExpectedToFail(value = "rescue-leaves-a-chain", withExceptions = AssertionError.class)
+  void norIsAChainLostIfFourLogsIndexOnlyFiveSeconds() {
+    for (int seed = 1; seed <= 12; seed++) {
+      playBacklog(seed, 4, 32, 60, false);
+    }
+  }
+
+  private static void playBacklog(int seed, int shortLogs, int kilobytes, int pieces, boolean skips) {
+    var world = new World(seed);
     try (SimLedger unused = world.ledger) {
       for (int at = 0; at < world.monitors.size(); at++) {
         world.logPieces = at < shortLogs ? pieces : 100_000;

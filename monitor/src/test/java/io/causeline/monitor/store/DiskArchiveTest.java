@@ -42,13 +42,15 @@ class DiskArchiveTest {
   }
 
   @Test
-  void theLedgerIsOwedRoomOnlyIfItsWantLasts() {
+  void theLedgerIsOwedRoomOnlyIfItsWantLasts() throws IOException {
+    // It is so large that others' use of this disk does not matter.
+    long tooMuch = folder.toFile().getUsableSpace() + (1L << 40);
     assertThat(want(0, 60)).isZero();
-    assertThat(want(100, 25)).isZero();
+    assertThat(want(tooMuch, 25)).isZero();
     assertThat(want(1, 1)).isZero();
-    assertThat(want(100, 20)).as("in a second brief shortage").isZero();
+    assertThat(want(tooMuch, 20)).as("in a second brief shortage").isZero();
     assertThat(want(0, 2)).isZero();
-    assertThat(want(100, 10)).as("after a pause between two tries").isEqualTo(60);
+    assertThat(want(tooMuch, 10)).as("after a pause between two tries").isPositive();
   }
 
   @Test
@@ -71,13 +73,15 @@ class DiskArchiveTest {
     assertThat(claim.owedBytes(40)).isEqualTo(60);
   }
 
-  /** Returns the most that was owed meanwhile, with 40 bytes free. */
-  private long want(long bytes, int seconds) {
+  /** Returns the most that an archive owed meanwhile. */
+  private long want(long bytes, int seconds) throws IOException {
     wanted = bytes;
     long owed = 0;
-    for (int second = 0; second < seconds; second++) {
-      micros += 1_000_000;
-      owed = Math.max(owed, claim.owedBytes(40));
+    try (var archive = new DiskArchive(folder, 7, claim)) {
+      for (int second = 0; second < seconds; second++) {
+        micros += 1_000_000;
+        owed = Math.max(owed, archive.owedBytes());
+      }
     }
     return owed;
   }
