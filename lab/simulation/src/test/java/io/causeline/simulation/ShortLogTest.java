@@ -1,6 +1,5 @@
 package io.causeline.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.causeline.simulation.Timeline.MILLI;
 import static io.causeline.simulation.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.causeline.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog's time is given up only if no log has room for it. */
 class ShortLogTest {
@@ -36,7 +36,8 @@ class ShortLogTest {
     }
   }
 
-  private static void playBacklog(int seed, int shortLogs, int kilobytes, int pieces, boolean skips) {
+  private static void playBacklog(
+      int seed, int shortLogs, int kilobytes, int pieces, boolean skips) {
     var world = new World(seed);
     try (SimLedger unused = world.ledger) {
       for (int at = 0; at < world.monitors.size(); at++) {
