@@ -91,6 +91,8 @@ final class CatsWaits(shared: Shared) extends FiberWaits[IO[Any]](shared, "cats"
     val pairs = List[(String, F => F)]("timeout" -> (_.timeout(1.minute)), "both" -> (IO.both(_, sleep(1))), "par" -> (List(IO.unit, _, IO.unit).parSequence))
     for ((name, end) <- ends.filter(end => Set("supervisor", "background")(end._1)); (pair, wrap) <- pairs)
       forgetJoin(s"$name-$pair", wrap.andThen(end), promises.head._2)
+    tooLate("deferred")(shared.withNoPast(IO.deferred[Int].unsafeRunSync()).complete(1))
+    tooLate("anyDeferred")(Deferred.unsafe[IO, Int].complete(1))
     val cancels = List[(String, (F, F) => F)](
       "cancel" -> ((child, meanwhile) => child.start.flatMap(fiber => all(meanwhile, fiber.cancel))),
       "background" -> ((child, meanwhile) => child.background.surround(meanwhile)),

@@ -89,6 +89,25 @@ abstract class FiberWaits[F](shared: Shared, library: String) {
       if (kind == "plain") Claims.notBefore(answered, after) else Claims.before(answered, after)
     }
 
+  /**
+   * Nothing shows whether a fiber heeds that its try to complete a promise has failed.
+   *
+   * @param attempt makes a promise, and gives the effect that tries
+   */
+  protected def tooLate(name: String)(attempt: => F): Unit = shared.play(s"$library-tooLate-$name") {
+    val (heard, done, effect) = (new Marks(shared), new Semaphore(0), attempt)
+    val won = shared.step { val note = shared.mark(); launch(all(effect, blocking(done.release()))); note }
+    done.acquire()
+    // An unknown past's date is rounded up to 4 ms.
+    Thread.sleep(10)
+    val later = shared.step(shared.mark())
+    shared.step(launch(all(effect, blocking(heard.add()))))
+    val lost = heard.next()
+    Claims.mayBeBefore(won, lost)
+    Claims.notBefore(won, lost)
+    Claims.cannotBeBefore(later, lost)
+  }
+
   def playAll(): Unit = {
     val leaf = blocking(leaves.add())
     for (way <- ways; (timing, delays, waiters) <- List(("early", List(0, 0), 20), ("late", List(10, 20), 0), ("between", List(0, 30), 15)))

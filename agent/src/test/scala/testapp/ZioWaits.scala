@@ -57,6 +57,10 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
     parallel("validatePar")(ZIO.validatePar(_)(identity).mapError(_.head)),
     parallel("forkAll")(parts => ZIO.forkAll(parts).flatMap(_.join)),
     way("race")((parts, meanwhile) => parts.foldRight(meanwhile)((part, rest) => all(part, ZIO.never).interruptible.race(rest))),
+    way("raceAllFails", isFollowed = false) { (parts, meanwhile) =>
+      def failing(part: F) = all(part, ZIO.fail(new IllegalStateException))
+      failing(meanwhile).raceAll(parts.map(failing)).ignore
+    },
     parent("awaitAllChildren")(_.awaitAllChildren),
     parent("interruptAllChildren")(_.interruptAllChildren),
     parent("parentsEnd")(_.fork.flatMap(_.join)),
@@ -100,6 +104,10 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
       "zipPar" -> (_.zipWithPar(sleep(1))((_, _) => ())), "foreachPar" -> (child => ZIO.foreachPar(List(ZIO.unit, child))(identity)))
     for ((name, end) <- List(ends.head, ends.last); (pair, wrap) <- pairs)
       forgetJoin(s"$name-$pair", wrap.andThen(end), () => promise())
+    def fresh = Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(Promise.make[Throwable, Int]).getOrThrow())
+    tooLate("succeed")(fresh.succeed(1))
+    tooLate("fail")(fresh.fail(new IllegalStateException))
+    tooLate("completeWith")(fresh.completeWith(ZIO.succeed(1)))
     val interrupts = List[(String, (F, F) => F)](
       "parent" -> ((child, meanwhile) => all(child.fork, meanwhile).fork.flatMap(_.join)),
       "scope" -> ((child, meanwhile) => Scope.make.flatMap(scope => all(child.forkIn(scope), meanwhile, scope.close(Exit.unit)))),

@@ -1,5 +1,6 @@
 package io.causeline.agent.effects;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
@@ -263,6 +264,34 @@ public final class CatsHooks {
     @OnMethodExit
     public static void exit(@Return Holder value) {
       Results.leaveIn(value);
+    }
+  }
+
+  @Hook(
+      in = "cats.effect.IODeferred",
+      method = "$anonfun$complete*|complete$$anonfun*",
+      at = "compareAndSet")
+  public static final class LoseDeferred {
+    @OnMethodExit
+    public static void exit(@Argument(0) AtomicReference<?> cell, @Return boolean hasWon) {
+      if (!hasWon && cell.get() instanceof Holder value) {
+        Results.loseTo(value);
+      }
+    }
+  }
+
+  /** The same for any other effect's. Of its loops, only that of {@code complete} takes a value. */
+  @Hook(
+      in = "cats.effect.kernel.Deferred$AsyncDeferred",
+      method = "loop$*",
+      first = "Object",
+      at = "AtomicReference.get")
+  public static final class LoseAnyDeferred {
+    @OnMethodExit
+    public static void exit(@Return Object state) {
+      if (state instanceof Holder value) {
+        Results.loseTo(value);
+      }
     }
   }
 

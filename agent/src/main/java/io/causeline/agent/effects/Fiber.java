@@ -56,6 +56,9 @@ public final class Fiber {
   /** Whether its own work is over, and it only interrupts its children. */
   boolean isEnding;
 
+  /** Whether it reads a promise only to see who has completed that before it could. */
+  boolean hasLost;
+
   /** The scope that it has last changed, unless it has closed that. */
   @Nullable Group lastScope;
 

@@ -1,5 +1,7 @@
 package io.causeline.agent.effects;
 
+import io.causeline.agent.trace.Node;
+import io.causeline.wire.Stamp;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
@@ -35,6 +37,25 @@ final class Results {
     if (past != null) {
       Frame frame = Frames.current().top();
       Deeds.waitAs(Deeds.Waiter.FIBER, frame, () -> Waits.join(frame, past));
+    }
+  }
+
+  /**
+   * Notes that the running code has tried to complete a promise which had this result already.
+   * Nothing shows whether an effect's answer is heeded, so it is unknown if it follows the winner.
+   */
+  static void loseTo(Holder result) {
+    Frame frame = Frames.current().top();
+    long now = Node.recorder().unknownNow();
+    Completion won = result.causelineHeld() instanceof Completion past ? past : null;
+    for (Completion send = frame.isRecorded() ? won : null; send != null; send = send.also) {
+      if (send.hasPast() && !Waits.follows(frame, send)) {
+        long unknown =
+            Stamp.isRecord(send.record) && Stamp.isDated(now)
+                ? Stamp.unknownAsOf(Stamp.datedBy(now), Stamp.clock(send.tick))
+                : now;
+        Waits.follow(frame, new Completion(unknown, 0, 0, null, "", null));
+      }
     }
   }
 

@@ -83,7 +83,9 @@ public final class ZioHooks {
         fiber.cancelledBy = Folds.shorten(Completion.both(by, fiber.cancelledBy), null);
         fiber.isInterrupted = true;
       }
-      if (fiber == null || !method.equals("effect")) {
+      if (fiber != null && fiber.hasLost) {
+        Results.loseTo(result);
+      } else if (fiber == null || !method.equals("effect")) {
         Results.takeFrom(result);
       } else if (fiber.awaitedSide != null) {
         Completion end = result.causelineHeld() instanceof Completion past ? past : null;
@@ -254,9 +256,59 @@ public final class ZioHooks {
       if (answer instanceof Holder done) {
         Results.takeFrom(done);
       } else if (answer.equals(true)) {
-        Class<?> permit = Loaders.classBeside(asked.getClass(), "zio.Unsafe");
-        asked.getClass().getMethod("poll", permit).invoke(asked, (Object) null);
+        poll(asked);
       }
+    }
+  }
+
+  private static void poll(Object promise) throws ReflectiveOperationException {
+    Class<?> permit = Loaders.classBeside(promise.getClass(), "zio.Unsafe");
+    promise.getClass().getMethod("poll", permit).invoke(promise, (Object) null);
+  }
+
+  /** From 2.1 on, the effects that complete a promise ask its unsafe view. */
+  @Hook(
+      in = "zio.Promise",
+      method = "*anonfun*?",
+      at =
+          "API.completeWith|API.succeed|API.succeedUnit|API.fail|API.failCause|API.refailCause"
+              + "|API.die|API.interruptAs")
+  public static final class LosePromise {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object view, @Return boolean hasWon)
+        throws ReflectiveOperationException {
+      Fiber fiber = hasWon ? null : Fiber.running();
+      if (fiber != null) {
+        fiber.hasLost = true;
+        try {
+          poll(view);
+        } finally {
+          fiber.hasLost = false;
+        }
+      }
+    }
+  }
+
+  /** Before that, they read its state. */
+  @Hook(
+      in = "zio.Promise",
+      method = "$anonfun$completeWith*|completeWith$$anonfun*?",
+      at = "AtomicReference.get")
+  public static final class LoseOldPromise {
+    @OnMethodExit
+    public static void exit(@Return Object state) {
+      if (state instanceof Holder done) {
+        Results.loseTo(done);
+      }
+    }
+  }
+
+  /** It counts the failures in a {@code Ref}, and the last ends the race for them all. */
+  @Hook(in = "zio.ZIO", method = "*raceAll*|arbiter*", at = "Promise.failCause")
+  public static final class FailRace {
+    @OnMethodEnter
+    public static void enter() {
+      Results.take(Completion.UNKNOWN);
     }
   }
 
