@@ -27,6 +27,7 @@ public final class CatsHooks {
   private static final String FIBER = "cats.effect.IOFiber";
   private static final String POOL = "cats.effect.unsafe.WorkStealingThreadPool";
   private static final String SET = "cats.effect.kernel.Deferred$State$Set";
+  private static final String ANY_DEFERRED = "cats.effect.kernel.Deferred$AsyncDeferred";
   private static final String MEMOIZED = "cats.effect.kernel.GenConcurrent$Memoize$Finished";
   private static final String STD = "cats.effect.std.";
   private static final String NEW_DISPATCHER = STD + "Dispatcher$RegState";
@@ -281,17 +282,27 @@ public final class CatsHooks {
   }
 
   /** The same for any other effect's. Of its loops, only that of {@code complete} takes a value. */
-  @Hook(
-      in = "cats.effect.kernel.Deferred$AsyncDeferred",
-      method = "loop$*",
-      first = "Object",
-      at = "AtomicReference.get")
+  @Hook(in = ANY_DEFERRED, method = "loop$*", first = "Object", at = "AtomicReference.get")
   public static final class LoseAnyDeferred {
     @OnMethodExit
     public static void exit(@Return Object state) {
       if (state instanceof Holder value) {
         Results.loseTo(value);
       }
+    }
+  }
+
+  /** Scala 3's match reads the winner's value, and drops it. */
+  @Hook(in = ANY_DEFERRED, method = "loop$*", first = "Object")
+  public static final class TryAnyDeferred {
+    @OnMethodEnter
+    public static void enter() {
+      Fiber.noteLost(true);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit() {
+      Fiber.noteLost(false);
     }
   }
 
@@ -312,7 +323,7 @@ public final class CatsHooks {
   public static final class ReadValue {
     @OnMethodEnter
     public static void enter(@This Holder value) {
-      if (value.causelineHeld() != null) {
+      if (value.causelineHeld() != null && !Fiber.hasLost()) {
         Fiber.goOn();
         Results.takeFrom(value);
       }

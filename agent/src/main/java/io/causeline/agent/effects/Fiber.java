@@ -57,7 +57,7 @@ public final class Fiber {
   boolean isEnding;
 
   /** Whether it reads a promise only to see who has completed that before it could. */
-  boolean hasLost;
+  private boolean hasLost;
 
   /** The scope that it has last changed, unless it has closed that. */
   @Nullable Group lastScope;
@@ -119,6 +119,18 @@ public final class Fiber {
   static @Nullable Fiber running() {
     Run run = RUNNING.get();
     return run == null ? null : run.fiber;
+  }
+
+  static void noteLost(boolean hasLost) {
+    Fiber fiber = running();
+    if (fiber != null) {
+      fiber.hasLost = hasLost;
+    }
+  }
+
+  static boolean hasLost() {
+    Fiber fiber = running();
+    return fiber != null && fiber.hasLost;
   }
 
   /** Enters a run, which lasts until {@link #leave}. */

@@ -83,7 +83,7 @@ public final class ZioHooks {
         fiber.cancelledBy = Folds.shorten(Completion.both(by, fiber.cancelledBy), null);
         fiber.isInterrupted = true;
       }
-      if (fiber != null && fiber.hasLost) {
+      if (Fiber.hasLost()) {
         Results.loseTo(result);
       } else if (fiber == null || !method.equals("effect")) {
         Results.takeFrom(result);
@@ -277,13 +277,12 @@ public final class ZioHooks {
     @OnMethodExit
     public static void exit(@Argument(0) Object view, @Return boolean hasWon)
         throws ReflectiveOperationException {
-      Fiber fiber = hasWon ? null : Fiber.running();
-      if (fiber != null) {
-        fiber.hasLost = true;
+      if (!hasWon) {
+        Fiber.noteLost(true);
         try {
           poll(view);
         } finally {
-          fiber.hasLost = false;
+          Fiber.noteLost(false);
         }
       }
     }
