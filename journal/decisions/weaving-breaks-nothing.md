@@ -55,6 +55,7 @@ Guava's sequencer broke because a hook handed it a stand-in. So every hook that 
 | An HTTP request, response or their future, in the framework and in Play | The server or client | Kept. They are of the library's own classes, and adding or removing the stamp's header is the purpose |
 | The list of child processes | The application | Kept: hiding the agent's process is the purpose |
 | A plain task for the pool of cats-effect or ZIO; the effect that cancels an ended fiber | That pool; the application | Kept. [The first](../bugs/order/plain-task-on-a-fibers-pool.md) is only run, and [the second](../bugs/order/cancel-ordered-too-early.md) is equal and of the same class |
+| A task on a library's own pool | Nobody | [It exists only for the call that runs the task](../bugs/order/task-on-a-servers-pool.md), and shows as one line of a stack trace |
 | A scheduled lambda, for an executor that is none of the JDK's pools | That executor | Kept. No code can cast a lambda to anything that the wrapper is not, and without it each such timer would be a gap |
 
 So the rule "no hook replaces an object" holds for other libraries, but for those that are kept, and not for the JDK and the framework. There a stand-in is the only place for a set-up or a stamp, since a class of the JDK that is already loaded can gain no field.

@@ -9,7 +9,9 @@ A rule that was added meanwhile therefore gets a gap, and misses nothing in sile
 
 **Cost.** In a chain, such a receive may lack its shown fields. Its send has them.
 
-**What is open (noted-39b).** A reply that a rule needs is still kept. The contract matches fields as they are at the receive, and a reply can be changed until then by whoever else holds it.
-A copy of its fields at the time of the `allOf` would give a wrong answer if the reply was changed and then dropped, and nothing tells that run from one where it was only dropped. A weak reference would give gaps in healthy runs.
+**A reply that a rule needs (noted-39b)** was still kept at first. The contract matches fields as they are at the receive, so a copy made earlier could be wrong, and a weak reference alone would give gaps in healthy runs.
+But most replies cannot change. If each path that the rules read or show passes only final fields, and ends in a text, a whole number, a UUID or a boolean, the `allOf` now keeps those values and holds the reply weakly.
 
-**Test.** `HeapIT`'s `unreadReplies`, and the find.
+**What is left.** A reply is still kept if such a path has a field that is not final, a method, a collection or a value of another kind, or if its sender had no past. For a field that can change no fix is possible: nothing tells a reply that was changed and then dropped from one that was only dropped.
+
+**Tests.** `HeapIT`'s `unreadReplies`; the finds noted-39 and noted-39b; and collected-reply, whose verdicts rest on the kept values.

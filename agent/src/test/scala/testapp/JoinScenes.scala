@@ -2,7 +2,7 @@ package testapp
 
 import io.reactivex.rxjava3.core.{BackpressureStrategy, Completable, Flowable, Observable, Single}
 import io.reactivex.rxjava3.schedulers.Schedulers
-import io.reactivex.rxjava3.subjects.{AsyncSubject, PublishSubject}
+import io.reactivex.rxjava3.subjects.{AsyncSubject, BehaviorSubject, PublishSubject}
 import io.smallrye.mutiny.{Multi, Uni}
 import java.util.concurrent.{CompletableFuture, CountDownLatch, Executor}
 import reactor.core.publisher.{Flux, Mono, Sinks}
@@ -123,6 +123,13 @@ final class JoinScenes(shared: Shared) {
         completion
       }
       Claims.mayBeBefore(completion, heard.next())
+    }
+    val replays = List[(String, () => (() => Any, () => Any))](
+      "rx3" -> { () => val it = BehaviorSubject.create[String](); (() => it.onNext(""), () => it.subscribe((_: String) => ())) },
+      "reactor" -> { () => val it = Sinks.many.replay.latest[String](); (() => it.tryEmitNext(""), () => it.asFlux.subscribe((_: String) => ())) })
+    for ((name, make) <- replays) play(s"joins-replayed-$name") {
+      val (give, subscribe) = step(make())
+      Claims.mayBeBefore(markAnd(give()), step { subscribe(); mark() })
     }
     play("joins-drainedByAnother") {
       val (elements, busy) = (step(PublishSubject.create[String]()), new CountDownLatch(1))

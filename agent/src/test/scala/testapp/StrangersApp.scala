@@ -12,6 +12,9 @@ import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.{Callable, CompletableFuture, Executor, Executors, LinkedBlockingQueue}
 import kotlinx.coroutines.ExecutorsKt
 import org.apache.pekko.actor.ActorSystem
+import org.apache.pekko.actor.typed.scaladsl.adapter._
+import org.apache.pekko.persistence.typed.PersistenceId
+import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
 import reactor.core.publisher.{Flux, Mono}
 import reactor.core.scheduler.Schedulers
 import scala.concurrent.duration.DurationInt
@@ -78,6 +81,11 @@ object StrangersApp {
     Hop("netty-call", isFollowed = false)(work => nettys.submit((() => work.run()): Callable[Unit])),
     Hop("netty-schedule", isFollowed = false)(nettys.schedule(_, 1, MILLISECONDS)),
     Hop("coroutines-executor", isFollowed = false)(ExecutorsKt.asExecutor(kotlinx.coroutines.Dispatchers.getIO).execute(_)),
+    Hop("journal") { work =>
+      val id = PersistenceId.ofUniqueId(Scene.newId("account"))
+      val account = EventSourcedBehavior[String, String, String](id, "", (_, event) => Effect.persist(event).thenRun(_ => work.run()), (state, _) => state)
+      system.spawnAnonymous(account.withJournalPluginId("scripted-journal")) ! "book"
+    },
     Hop("affinity")(system.dispatchers.lookup("affinity").execute(_)),
     Hop("process")(work => Process("echo line").run(ProcessLogger(_ => work.run()))))
 

@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import java.util.HashMap;
+import io.causeline.recorder.fields.Collected;
 import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.base.ClassNotes;
 import io.causeline.recorder.base.ClassTable;
@@ -422,6 +424,22 @@ public final class AppliedPlan {
     return known == null
         ? table.put(type, newReading(role, type, isWatched))
         : new Reading(role, isWatched, known.shape(), known.fields(), known.hashed());
+  }
+
+  /** All that the rules read of a message, or null unless that can never change. */
+  @Nullable Collected fixedPartOf(RoleReader role, Object message) {
+    Class<?> type = message.getClass();
+    Reading known = watched.get(type);
+    Reading reading = known != null ? known : watched.put(type, newReading(role, type, true));
+    Map<String, Object> fixed = new HashMap<>();
+    for (int at = 0; at < reading.fields().length; at++) {
+      Object value = reading.fields()[at].fixedValueIn(message);
+      if (value == null) {
+        return null;
+      }
+      fixed.put(Objects.requireNonNull(reading.shape()).fields().get(at), value);
+    }
+    return new Collected(type, fixed);
   }
 
   private Reading newReading(RoleReader role, Class<?> type, boolean isWatched) {

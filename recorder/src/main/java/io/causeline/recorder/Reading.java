@@ -144,9 +144,10 @@ public final class Reading {
     packJournalState(message, into);
     if (message instanceof Snapshot early && early.reading == this) {
       into.putWords(early.words);
-    } else if (message instanceof Collected) {
-      for (int left = fields.length; left > 0; left--) {
-        into.put(Values.UNREADABLE);
+    } else if (message instanceof Collected gone) {
+      for (int at = 0; at < fields.length; at++) {
+        String path = Objects.requireNonNull(shape).fields().get(at);
+        into.put(gone.fixed().getOrDefault(path, Values.UNREADABLE));
       }
     } else if (fields.length > 0) {
       packFields(Snapshot.messageOf(Objects.requireNonNull(message)), into);

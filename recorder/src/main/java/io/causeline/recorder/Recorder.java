@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import java.util.Map;
+import io.causeline.recorder.fields.Collected;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.base.Locator;
@@ -164,10 +166,16 @@ public final class Recorder implements AutoCloseable {
         && current.appliedPlan().readerOf(actorOfStrand(owner, false)).wouldWatchReceive(reply);
   }
 
-  /** False if no rule names anybody's receive of this message. */
-  public boolean mayWatchReceive(Object message) {
+  /** What can stand for a message in anybody's later receive. Null if a rule needs it itself. */
+  public @Nullable Collected standInForReceive(Object message) {
     Recording current = recordWriter.recording();
-    return current == null || current.appliedPlan().mayNameReceive.of(message) != 0;
+    if (current == null) {
+      return null;
+    }
+    AppliedPlan applied = current.appliedPlan();
+    return applied.mayNameReceive.of(message) == 0
+        ? new Collected(message.getClass(), Map.of())
+        : applied.fixedPartOf(applied.readerOf(actorOfStrand(null, false)), message);
   }
 
   /**

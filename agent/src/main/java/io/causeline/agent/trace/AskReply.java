@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An ask's reply as it was sent. A future that only waited for it, as {@code allOf} does, holds a
- * part instead. That keeps the message alive only if a rule needs its fields, and only until it has
- * been received.
+ * part instead. That keeps the message alive only if a rule needs a field that may yet change,
+ * and only until it has been received.
  */
 public final class AskReply {
   public final boolean isPart;
@@ -27,11 +27,11 @@ public final class AskReply {
   private @Nullable AskReply argument;
 
   private static final class Unkept extends WeakReference<Object> {
-    final Class<?> type;
+    final Collected standIn;
 
-    Unkept(Object message) {
+    Unkept(Object message, Collected standIn) {
       super(message);
-      type = message.getClass();
+      this.standIn = standIn;
     }
   }
 
@@ -54,9 +54,9 @@ public final class AskReply {
     AskReply made = isPart ? this : part;
     if (made == null) {
       Object held = message;
-      boolean keeps = held == null || owesSend || Node.recorder().mayWatchReceive(held);
-      made = new AskReply(keeps ? held : null, true);
-      made.unkept = held == null || keeps ? null : new Unkept(held);
+      Collected standIn = held == null || owesSend ? null : Node.recorder().standInForReceive(held);
+      made = new AskReply(standIn == null ? held : null, true);
+      made.unkept = held == null || standIn == null ? null : new Unkept(held, standIn);
       made.received = received;
       part = made;
     }
@@ -92,7 +92,7 @@ public final class AskReply {
     Object taken = message;
     Unkept weak = unkept;
     if (weak != null) {
-      taken = Objects.requireNonNullElseGet(weak.get(), () -> new Collected(weak.type));
+      taken = Objects.requireNonNullElse(weak.get(), weak.standIn);
       unkept = null;
     }
     received = true;

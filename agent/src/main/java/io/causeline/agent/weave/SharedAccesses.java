@@ -168,6 +168,8 @@ final class SharedAccesses {
     int opcode = step.getOpcode();
     if (step instanceof MethodInsnNode call && type.name.endsWith("/Trampoline")) {
       showBounce(method, call);
+    } else if (step instanceof MethodInsnNode call && isToConsumer(call)) {
+      method.instructions.insertBefore(call, call("beforeConsumer", new VarInsnNode(Opcodes.ALOAD, 0)));
     } else if (step instanceof MethodInsnNode call) {
       SharedAccess access = SharedAccess.of(call);
       if (access != null) {
@@ -185,6 +187,13 @@ final class SharedAccesses {
     } else if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN && isSynchronized(method)) {
       method.instructions.insertBefore(step, call("write", new VarInsnNode(Opcodes.ALOAD, 0)));
     }
+  }
+
+  private boolean isToConsumer(MethodInsnNode call) {
+    return signalsDirectly
+        && hasOwnNote
+        && call.owner.endsWith("/Consumer")
+        && call.name.equals("accept");
   }
 
   private boolean isShared(FieldInsnNode field) {

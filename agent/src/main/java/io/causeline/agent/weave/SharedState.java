@@ -251,6 +251,25 @@ public final class SharedState {
     }
   }
 
+  /**
+   * A subscriber is about to call its function. If the running code has made that subscriber, the
+   * function may tell it anything, so what has been read on the way is part of its past.
+   */
+  public static void beforeConsumer(Object subscriber) {
+    try {
+      if (pending() != null) {
+        Object note = noteOf(subscriber);
+        Visit maker = note instanceof Writes writes ? writes.maker : makerIn(note);
+        Frame frame = Frames.current().top();
+        if (maker != null && maker.turn() == frame.turn()) {
+          frame.open();
+        }
+      }
+    } catch (Throwable failure) {
+      Frames.hookFailed(failure);
+    }
+  }
+
   @ForceInline
   private static @Nullable Object noteOf(Object state) {
     int place = PLACES.of(state);

@@ -200,6 +200,18 @@ public final class FieldPath {
     return own == null ? new Listed(each, each.list(null)) : new Listed(own, byOwner.get(owner));
   }
 
+  /** The value if nothing can ever change it, and otherwise null. */
+  public @Nullable Object fixedValueIn(Object message) {
+    Object value = elements == null ? message : null;
+    Step step = first;
+    for (int part = 0; value != null && part < parts.length; part++) {
+      step = part == 0 ? first : next(step, part, value.getClass());
+      StoredField field = step.member.asStored();
+      value = field != null && field.isFinal() ? field.in(value) : null;
+    }
+    return Contents.isPlain(value) || value instanceof Boolean ? value : null;
+  }
+
   /** The value, boxed if need be. */
   @Nullable Object valueIn(Object message) {
     return valueIn(message, null);

@@ -56,6 +56,10 @@ public final class StoredField {
     return Direct.UNSAFE.getReference(checked(owner), offset);
   }
 
+  boolean isFinal() {
+    return Modifier.isFinal(field.getModifiers());
+  }
+
   boolean isDeclaredAs(Class<?> type) {
     return field.getType() == type;
   }
