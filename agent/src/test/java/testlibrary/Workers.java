@@ -5,6 +5,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 
 /** A library that the agent does not know, and that has threads and tasks of its own. */
@@ -33,6 +35,20 @@ public final class Workers {
   /** A task that is made for one call, as a database's driver makes them. */
   public static Runnable answer(CompletableFuture<String> result) {
     return () -> result.complete("row");
+  }
+
+  /** Gives each task to the pool inside a wrapper, as a library for metrics does. */
+  public record Timed(Executor pool) implements Executor {
+    @Override
+    public void execute(Runnable task) {
+      var unused = submit(task);
+    }
+
+    public Future<?> submit(Runnable task) {
+      FutureTask<String> future = new FutureTask<>(wrap(task), "");
+      pool.execute(future);
+      return future;
+    }
   }
 
   /** Queues its tasks, and runs them inside one of its own. */

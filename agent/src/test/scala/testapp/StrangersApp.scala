@@ -22,7 +22,7 @@ import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.sys.process.{Process, ProcessLogger}
 import scala.util.Random
 import testlibrary.web.Filters
-import testlibrary.{Dispatchers, OwnPool}
+import testlibrary.{Dispatchers, OwnPool, Workers}
 import zio.{Runtime, Unsafe, ZIO}
 
 /** Flows that share nothing but a library. Each sends a note, goes through some hops, and sends another. */
@@ -133,6 +133,13 @@ object StrangersApp {
         val pool = make()
         Claims.causes(shared.request(pool.execute(() => heard.add())), heard.next())
       }
+      for (byRoot <- List(false, true)) shared.play(s"$name-wrappedAndAwaited-$byRoot") {
+        val timed = new Workers.Timed(make())
+        for (_ <- 1 to 4) {
+          val future = if (byRoot) shared.withNoPast(timed.submit(() => heard.add())) else shared.step(timed.submit(() => heard.add()))
+          Claims.before(heard.next(), shared.step { future.get(); shared.mark() })
+        }
+      }
       shared.play(s"$name-oneTaskOfTwoGivers") {
         val (pool, task) = (make(), (() => heard.add()): Runnable)
         val runs = List.fill(2)((shared.step { val note = shared.mark(); pool.execute(task); note }, heard.next()))
@@ -160,6 +167,17 @@ object StrangersApp {
         Claims.mayBeBefore(before, actors)
         Claims.mayBeBefore(actors, after)
         if (name == "netty") Claims.precedes(gave, after) else Claims.notBefore(gave, after)
+      }
+    }
+    shared.play("netty-listener") {
+      val group = new DefaultEventExecutorGroup(2)
+      for (isLate <- List(false, false, false, true, true)) {
+        val gate = new java.util.concurrent.Semaphore(0)
+        val future = shared.step(group.submit((() => { gate.acquire(); heard.add() }): Runnable))
+        if (isLate) { gate.release(); while (!Scene.isDone(future)) Thread.sleep(1) }
+        shared.withNoPast(future.asInstanceOf[io.netty.util.concurrent.Future[Any]].addListener((_: io.netty.util.concurrent.Future[Any]) => heard.add()))
+        gate.release()
+        if (isLate) Claims.mayBeBefore(heard.next(), heard.next()) else Claims.before(heard.next(), heard.next())
       }
     }
     shared.play("netty-loopOfAGroup") {

@@ -134,6 +134,27 @@ public final class LibraryTasks {
     return layer;
   }
 
+  /** The application's task, also inside any library's wrappers. Null if there is none. */
+  public static @Nullable Object ownTaskIn(Object task) {
+    return ownTaskIn(task, DEPTH_MAX);
+  }
+
+  private static @Nullable Object ownTaskIn(Object task, int depthLeft) {
+    if (Whose.of(task.getClass()) == Whose.OWN) {
+      return task;
+    }
+    List<StoredField> fields = LAYOUTS.get(task.getClass()).inner;
+    Object found = null;
+    for (int at = 0; found == null && depthLeft > 0 && at < fields.size(); at++) {
+      Object inner = fields.get(at).in(task);
+      if (inner != null && inner != task) {
+        found = ownTaskIn(inner, depthLeft - 1);
+        depthLeft /= 2;
+      }
+    }
+    return found;
+  }
+
   /** Whether the task is this future, or has held it since it was made. */
   public static boolean wasMadeWith(Object task, Object future) {
     Object layer = task;
@@ -172,7 +193,7 @@ public final class LibraryTasks {
           isKnown,
           !isKnown && isOfExecutor,
           fields.stream()
-              .filter(field -> isTask(field.getType()) && field.trySetAccessible())
+              .filter(field -> holdsTask(field) && field.trySetAccessible())
               .map(StoredField::new)
               .toList(),
           fields.stream()
@@ -189,6 +210,13 @@ public final class LibraryTasks {
     return !TaskOrigins.isApplicationsCode(type)
         || TaskOrigins.isProxy(type)
         || type.getName().startsWith(TaskOrigins.GUAVA);
+  }
+
+  /** Netty's future of a task has one field for either kind. */
+  private static boolean holdsTask(Field field) {
+    return isTask(field.getType())
+        || (field.getName().equals("task")
+            && field.getDeclaringClass().getName().equals("io.netty.util.concurrent.PromiseTask"));
   }
 
   /** Code that takes no argument cannot be handed somebody else's work. */

@@ -115,6 +115,9 @@ public final class Frame extends OwnCarrier {
   /** What to call that strand, in place of the thread's name. */
   private @Nullable String rootName;
 
+  /** The task that it runs inside another frame, if its giver had no past. */
+  public @Nullable Object rootsTask;
+
   /** Who does the rest of a task that has run for too long. It may be the task's owner. */
   private @Nullable ActorState standIn;
 
@@ -721,6 +724,7 @@ public final class Frame extends OwnCarrier {
       absences = null;
     }
     rootName = null;
+    rootsTask = null;
     standIn = null;
     if (saved) {
       saved = false;

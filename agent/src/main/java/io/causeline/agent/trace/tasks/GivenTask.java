@@ -3,6 +3,7 @@ package io.causeline.agent.trace.tasks;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.LibraryTasks;
+import io.causeline.agent.trace.code.TaskOrigins;
 import io.causeline.agent.trace.code.Whose;
 import io.causeline.agent.trace.core.Callback;
 import io.causeline.agent.trace.core.Continuation;
@@ -12,6 +13,7 @@ import io.causeline.agent.trace.core.OneThread;
 import io.causeline.agent.trace.core.Pools;
 import io.causeline.agent.trace.core.SetUp;
 import java.lang.ref.WeakReference;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import java.util.concurrent.Executor;
@@ -47,16 +49,19 @@ public final class GivenTask implements Runnable, Callable<Object> {
   private final Object task;
   private final Note note;
 
-  /** Null if the executor has had several threads. */
-  private final @Nullable LoneThread lone;
+  private final LoneThread lone;
+
+  /** False if the executor has had several threads. */
+  private final boolean isAlone;
 
   private @Nullable PeriodicRuns runs;
   private @Nullable OneThread outerOrder;
 
-  private GivenTask(Object task, Note note, @Nullable LoneThread lone) {
+  private GivenTask(Object task, Note note, LoneThread lone, boolean isAlone) {
     this.task = task;
     this.note = note;
     this.lone = lone;
+    this.isAlone = isAlone;
   }
 
   /** Only woven code calls this, from a method that has the name of one of the JDK's executors'. */
@@ -74,7 +79,7 @@ public final class GivenTask implements Runnable, Callable<Object> {
   }
 
   private static boolean isFollowed(Object task) {
-    return isFutures(task) || Whose.of(LibraryTasks.unwrap(task).getClass()) == Whose.OWN;
+    return isFutures(task) || LibraryTasks.ownTaskIn(task) != null;
   }
 
   /** Such a task has its set-up already, and lacks only the order of its executor. */
@@ -87,10 +92,14 @@ public final class GivenTask implements Runnable, Callable<Object> {
     if (promised == null && isFutures(task)) {
       return;
     }
-    SetUp setUp = Tasks.setUp(task);
+    Object own = Objects.requireNonNullElse(LibraryTasks.ownTaskIn(task), task);
+    SetUp setUp = Tasks.setUp(TaskOrigins.isLibrarys(task) && !isFutures(task) ? own : task);
     long turn = setUp == null ? 0 : Frames.current().top().turn();
-    PeriodicRuns runs = isPeriodic ? new PeriodicRuns() : null;
-    Note given = new Note(setUp, turn, new WeakReference<>(executor), runs, promised);
+    // A group has chosen this executor for the task inside, and the giver has not.
+    Note inner = own == task ? null : NOTES.get(own);
+    WeakReference<Object> chosen =
+        inner != null && inner.turn == turn ? inner.executor : new WeakReference<>(executor);
+    Note given = new Note(setUp, turn, chosen, isPeriodic ? new PeriodicRuns() : null, promised);
     NOTES.update(task, old -> old == null ? given : isSameGiving(old, given) ? old : SHARED);
   }
 
@@ -105,15 +114,15 @@ public final class GivenTask implements Runnable, Callable<Object> {
   /**
    * What to run in place of a task, which is itself unless it was given from elsewhere.
    *
-   * @param lone null if the loop's pool is known to have several threads
+   * @param startsAfresh whether the loop's pool is known to have several threads
    */
   @SuppressWarnings("ReferenceEquality")
-  static Object inPlaceOf(Object task, @Nullable LoneThread lone) {
+  static Object inPlaceOf(Object task, LoneThread lone, boolean startsAfresh) {
     Note note = NOTES.get(task);
     Frame top = Frames.current().top();
     if (note == null
         || note.turn == top.turn()
-        || top.continuation.task == task
+        || isBegunIn(top, task, note)
         || top.traced != null) {
       return task;
     }
@@ -124,8 +133,18 @@ public final class GivenTask implements Runnable, Callable<Object> {
         note.setUp == null
             && note != SHARED
             && note.promised == null
-            && (!hasSeveral || lone == null);
-    return isLoops ? task : new GivenTask(task, note, hasSeveral ? null : lone);
+            && (!hasSeveral || startsAfresh);
+    return isLoops ? task : new GivenTask(task, note, lone, !hasSeveral && !startsAfresh);
+  }
+
+  /** A wrapper that completes the task's future must do so in the same frame. */
+  private static boolean isBegunIn(Frame top, Object task, Note note) {
+    Object running = top.rootsTask != null ? top.rootsTask : top.continuation.task;
+    return running == task
+        || (running != null
+            && note.runs == null
+            && !isFutures(task)
+            && LibraryTasks.ownTaskIn(running) == LibraryTasks.ownTaskIn(task));
   }
 
   /** False if {@link #inPlaceOf} would surely give the task back. */
@@ -167,13 +186,13 @@ public final class GivenTask implements Runnable, Callable<Object> {
       SetUp setUp = note == SHARED ? SetUp.unknown() : note.setUp;
       Frame frame = GuestTask.enter(setUp, task);
       runs = note.runs;
-      if (runs == null && lone != null && setUp != null && note.promised == null) {
+      if (runs == null && isAlone && setUp != null && note.promised == null) {
         runs = lone.runsOf(setUp);
       }
       if (runs != null) {
         runs.begin();
       }
-      if (lone != null) {
+      if (isAlone) {
         lone.begin(frame);
       }
       return frame;
@@ -186,7 +205,8 @@ public final class GivenTask implements Runnable, Callable<Object> {
   private void end(@Nullable Frame frame) {
     try {
       try {
-        if (frame != null && lone != null) {
+        if (frame != null) {
+          // Whatever has called it may go on to tell somebody.
           lone.end(frame);
         }
         if (runs != null) {

@@ -76,6 +76,7 @@ public final class GuestTask {
       return Continuation.beginTask(setUp, task);
     }
     Frame root = Frame.beginRoot(Thread.currentThread().getName());
+    root.rootsTask = task;
     if (root.stack.oneThread != null && !TaskOrigins.isLibrarys(task)) {
       root.stack.oneThread.begin(root);
     }

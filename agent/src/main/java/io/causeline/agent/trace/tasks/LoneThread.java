@@ -45,6 +45,7 @@ final class LoneThread {
     }
   }
 
+  /** This holds on any thread, since the loop may complete the task's future. */
   void end(Frame task) {
     if (hasRecords(task)) {
       ended = Completion.unknownNow();

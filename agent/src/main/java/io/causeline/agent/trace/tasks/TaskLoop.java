@@ -55,6 +55,9 @@ public final class TaskLoop {
     /** The past of the thread that has started this one. */
     @Nullable Completion start;
 
+    /** Whether its pool is known to have several threads. A call inside a wrapper does not show it. */
+    boolean startsAfresh;
+
     final LoneThread lone = new LoneThread();
   }
 
@@ -111,9 +114,12 @@ public final class TaskLoop {
 
   private static @Nullable Object inPlaceOf(
       @Nullable Object task, Frames stack, @Nullable Object runner) {
-    return task == null || !GivenTask.mayBeOne(task)
-        ? task
-        : GivenTask.inPlaceOf(task, hasSeveralThreads(runner) ? null : callsOf(stack).lone);
+    if (task == null || !GivenTask.mayBeOne(task)) {
+      return task;
+    }
+    Calls calls = callsOf(stack);
+    calls.startsAfresh |= hasSeveralThreads(runner);
+    return GivenTask.inPlaceOf(task, calls.lone, calls.startsAfresh);
   }
 
   /** Notes that the running thread is this pool's, and says whether that has had another. */
