@@ -12,12 +12,12 @@ The woven call of `run` or `call` then runs it as that giver's continuation. The
 | Option | Why not |
 |---|---|
 | An unknown past for each of the application's tasks on such a pool | The plain case above would be a gap in a healthy run |
-| Count the runs that are due, as for the JDK's pools | An executor passes a task on to another, and a subclass to its parent, so one giving is seen several times. A task that two givers have given has an unknown past instead |
+| Queue the givers of each run, as for the JDK's pools | An executor passes a task on to another, and a subclass to its parent, so one giving is seen several times. A task that two have given at once has an unknown past instead |
 | On a pool's only thread, keep all tasks in order, as before | They now bring their givers' pasts, so strangers would be ordered, and races that were reported would be missed in silence |
 
 On the only thread that a pool has used, one giver's tasks follow each other, by way of `LoneThread`. All follow each other on one of Netty's ordered executors, which promise it, unless a group shares that out.
 
-**What was given up.** The order between two actors' tasks on any other such thread, and between a task and what that loop sends by itself, was taken as known. It is unknown now, as [the contract](../../../docs/semantics.md#1-the-run) says. The scene `unlisted-eventLoop` claimed the former, and four scenes took its place.
+**What was given up.** The order between two actors' tasks on any other such thread, and between a task and what that loop sends by itself, was taken as known. It is unknown now, as [the contract](../../../docs/semantics.md#1-the-run) says. The scene `unlisted-eventLoop` claimed the former, and four scenes took its place. A reviewer pointed out that none of them asks for that order, so the find lone-loop-doubts-two-givers does, and is open.
 
 **Tests.** The hops `unlisted-own*` and `netty-*`, and the scenes of `followsGivers`, in `LibrariesIT.strangersStayStrangers`. Those on the giver failed without the fix. And the find.
 

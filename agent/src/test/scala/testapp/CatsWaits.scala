@@ -99,6 +99,7 @@ final class CatsWaits(shared: Shared) extends FiberWaits[IO[Any]](shared, "cats"
       "supervisor" -> ((child, meanwhile) => Supervisor[IO](await = false).use(it => all(it.supervise(child), meanwhile))),
       "race" -> (IO.race(_, _)))
     for ((name, end) <- cancels) forgetRunning(name, end, promises.head._2)
+    blockedReads(cancels.head._2, IO.never, answer => IO.fromCompletableFuture(IO(answer)).unsafeRunSync())
     shared.play("cats-cancelThatIsNeverRun") {
       val heard = new Marks(shared)
       val child = shared.step(IO(heard.add()).start.unsafeRunSync())

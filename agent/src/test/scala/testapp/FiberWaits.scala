@@ -1,6 +1,6 @@
 package testapp
 
-import java.util.concurrent.Semaphore
+import java.util.concurrent.{CompletableFuture, Semaphore}
 import scala.util.Random
 
 /**
@@ -107,6 +107,19 @@ abstract class FiberWaits[F](shared: Shared, library: String) {
     Claims.notBefore(won, lost)
     Claims.cannotBeBefore(later, lost)
   }
+
+  /** A cancellation waits for the application's blocking call, however that reads its future. */
+  protected def blockedReads(end: (F, F) => F, never: F, runSync: CompletableFuture[String] => Any): Unit =
+    for ((name, read) <- List[(String, CompletableFuture[String] => Any)]("join" -> (_.join()), "runSync" -> runSync); isEarly <- List(false, true))
+      shared.play(s"$library-blockedRead-$name-$isEarly") {
+        val (heard, begun, answer) = (new Marks(shared), new Semaphore(0), new CompletableFuture[String])
+        def give() = shared.step { val note = shared.mark(); answer.complete(""); note }
+        val early = Option.when(isEarly)(give())
+        val child = all(blocking { begun.release(2); read(answer) }, never)
+        shared.step(launch(all(end(child, blocking(begun.acquire())), blocking(heard.add()))))
+        begun.acquire()
+        Claims.before(early.getOrElse(give()), heard.next())
+      }
 
   def playAll(): Unit = {
     val leaf = blocking(leaves.add())

@@ -58,6 +58,18 @@ final class InlineScenes(shared: Shared) {
       Claims.notBefore(completion, hasty)
       Claims.before(completion, take(marks))
     }
+    val around = List[(String, Source[Any, Any] => Source[Any, Any])](
+      "last" -> (Source.single("header").concat(_)), "first" -> (_.concat(Source.single("trailer")).drop(1)),
+      "prepended" -> (Source.single("trailer").prepend(_)), "dropped" -> (_.drop(1).orElse(Source.single("other"))),
+      "flat" -> (source => Source.single(1).flatMapConcat(_ => source).concat(Source.single("trailer"))),
+      "merged" -> (source => Source.single(1).flatMapMerge(2, _ => source)), "zipped" -> (Source.repeat(1).zip(_)),
+      "recovered" -> (source => Source.failed[Any](new IllegalStateException).recoverWithRetries(1, { case _ => source.mapMaterializedValue(_ => org.apache.pekko.NotUsed) })))
+    for ((name, build) <- around) play(s"sourceOfADone-$name") {
+      val promise = Promise[String]()
+      val completion = step { val note = mark(); promise.success(""); note }
+      step(build(Source.future(promise.future)).fold(0)((count, _) => count + 1).runForeach(_ => marks.add(mark()))(Materializer.matFromSystem(system)))
+      Claims.before(completion, take(marks))
+    }
     play("afterExecute") {
       val pool = new ThreadPoolExecutor(2, 2, 1, SECONDS, new LinkedBlockingQueue[Runnable], WaitScenes.oneThreadOnly()) {
         override def afterExecute(task: Runnable, thrown: Throwable): Unit = marks.add(mark())

@@ -140,11 +140,19 @@ object StrangersApp {
           Claims.before(heard.next(), shared.step { future.get(); shared.mark() })
         }
       }
+      for ((way, call) <- List[(String, Runnable => Unit)]("itself" -> (_.run()), "byALibrary" -> (Workers.wrap(_).run()))) shared.play(s"$name-runAgain-$way") {
+        val (pool, task) = (make(), (() => heard.add()): Runnable)
+        val gave = shared.step { val note = shared.mark(); pool.execute(task); note }
+        heard.next()
+        val (before, again) = (shared.withNoPast { val note = shared.mark(); call(task); note }, heard.next())
+        Claims.before(before, again)
+        Claims.notBefore(gave, again)
+      }
       shared.play(s"$name-oneTaskOfTwoGivers") {
         val (pool, task) = (make(), (() => heard.add()): Runnable)
         val runs = List.fill(2)((shared.step { val note = shared.mark(); pool.execute(task); note }, heard.next()))
-        runs.foreach { case (gave, ran) => Claims.mayBeBefore(gave, ran) }
-        Claims.notBefore(runs.head._1, runs.last._2)
+        runs.foreach { case (gave, ran) => Claims.before(gave, ran) }
+        if (name != "netty") Claims.notBefore(runs.head._1, runs.last._2)
       }
     }
     for ((name, make) <- loops) {
@@ -153,6 +161,15 @@ object StrangersApp {
         val loop = make()
         shared.step { give(loop); give(loop) }
         Claims.precedes(heard.next(), heard.next())
+      }
+      shared.play(s"$name-oneTaskOfTwoAtOnce") {
+        val (loop, gate, task) = (make(), new java.util.concurrent.Semaphore(0), (() => heard.add()): Runnable)
+        shared.withNoPast { loop.execute(() => gate.acquire()); true }
+        val gave = List.fill(2)(shared.step { val note = shared.mark(); loop.execute(task); note })
+        gate.release()
+        val ran = List.fill(2)(heard.next())
+        gave.lazyZip(ran).foreach(Claims.mayBeBefore(_, _))
+        Claims.notBefore(gave.last, ran.head)
       }
       shared.play(s"$name-tasksOfRoots") {
         val loop = make()

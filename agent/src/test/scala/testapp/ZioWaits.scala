@@ -114,6 +114,7 @@ final class ZioWaits(shared: Shared) extends FiberWaits[Task[Any]](shared, "zio"
       "interrupt" -> ((child, meanwhile) => child.fork.flatMap(fiber => all(meanwhile, fiber.interrupt))),
       "race" -> (_.race(_)))
     for ((name, end) <- interrupts) forgetRunning(name, end, () => promise())
+    blockedReads(interrupts.head._2, ZIO.never, answer => Unsafe.unsafe(implicit unsafe => Runtime.default.unsafe.run(ZIO.fromCompletableFuture(answer))))
     for ((name, make) <- List("sequential" -> Scope.make, "parallel" -> Scope.parallel); joins <- List(false, true))
       shared.play(s"zio-forgottenJoin-quickChild-$name-$joins") {
         val heard = new Marks(shared)

@@ -345,7 +345,7 @@ public final class CatsHooks {
     public static void exit(@Argument(0) Object queue, @Return @Nullable Object result) {
       Completion past = AWAITED.get(queue);
       AWAITED.update(queue, taken -> null);
-      Results.take(result == null ? null : past);
+      Results.take(result == null ? null : past, Deeds.Waiter.BLOCKED);
     }
   }
 

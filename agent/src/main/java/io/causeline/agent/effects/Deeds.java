@@ -23,6 +23,8 @@ final class Deeds implements Continuation.Witness {
     /** The application's code, or the library's, which reads a future that is complete already. */
     ANYBODY,
     FIBER,
+    /** The application, which blocks until another effect has run. Nothing interrupts that. */
+    BLOCKED,
     /** An end of its own takes the deeds of its members. */
     GROUP
   }
@@ -78,7 +80,7 @@ final class Deeds implements Continuation.Witness {
   public void beforeWait() {
     if (waiter == Waiter.GROUP) {
       return;
-    } else if (isInterruptible.getAsBoolean() && (waiter == Waiter.FIBER || isLibraryReading())) {
+    } else if (waiter != Waiter.BLOCKED && isInterruptible.getAsBoolean() && (waiter == Waiter.FIBER || isLibraryReading())) {
       noteWait();
     } else {
       noteSureWait();

@@ -211,7 +211,7 @@ public final class ReactorHooks {
       Draining draining = Draining.of(zip);
       Completion tuple = draining.tuple;
       draining.tuple = null;
-      Results.take(tuple);
+      Results.take(tuple, Deeds.Waiter.ANYBODY);
     }
   }
 
@@ -229,7 +229,7 @@ public final class ReactorHooks {
     @OnMethodEnter
     public static void enter(@This Holder zip) {
       Waiting source = Draining.of(zip).source;
-      Results.take(source == null ? null : source.end);
+      Results.take(source == null ? null : source.end, Deeds.Waiter.ANYBODY);
     }
   }
 
@@ -247,7 +247,7 @@ public final class ReactorHooks {
   public static final class FailZip {
     @OnMethodEnter
     public static void enter(@This Holder zip) {
-      Results.take(Draining.of(zip).failures.get());
+      Results.take(Draining.of(zip).failures.get(), Deeds.Waiter.ANYBODY);
     }
   }
 
@@ -277,7 +277,7 @@ public final class ReactorHooks {
   public static final class Block {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Holder latch) {
-      Results.takeFrom(latch);
+      Results.takeFrom(latch, Deeds.Waiter.ANYBODY);
     }
   }
 }

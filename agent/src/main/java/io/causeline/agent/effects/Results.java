@@ -2,6 +2,7 @@ package io.causeline.agent.effects;
 
 import io.causeline.agent.trace.Node;
 import io.causeline.wire.Stamp;
+import io.causeline.agent.effects.Deeds.Waiter;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
@@ -28,15 +29,24 @@ final class Results {
   }
 
   static void takeFrom(Holder result) {
+    takeFrom(result, Waiter.FIBER);
+  }
+
+  static void takeFrom(Holder result, Waiter waiter) {
     if (result.causelineHeld() instanceof Completion past) {
-      take(past);
+      take(past, waiter);
     }
   }
 
+  /** For the effect library's own wait. */
   static void take(@Nullable Completion past) {
+    take(past, Waiter.FIBER);
+  }
+
+  static void take(@Nullable Completion past, Waiter waiter) {
     if (past != null) {
       Frame frame = Frames.current().top();
-      Deeds.waitAs(Deeds.Waiter.FIBER, frame, () -> Waits.join(frame, past));
+      Deeds.waitAs(waiter, frame, () -> Waits.join(frame, past));
     }
   }
 
@@ -74,7 +84,7 @@ final class Results {
   static void takeGathered(Noted count) {
     if (count.causelineOutcome() instanceof Completion all) {
       Frames.current().top().doubts().join(all);
-      take(all);
+      take(all, Waiter.ANYBODY);
     }
   }
 }

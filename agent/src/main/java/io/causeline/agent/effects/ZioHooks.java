@@ -4,6 +4,7 @@ import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Loaders;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Folds;
 import io.causeline.agent.weave.Advice.Argument;
@@ -347,7 +348,16 @@ public final class ZioHooks {
   public static final class RunAtOnce {
     @OnMethodExit
     public static void exit(@This Holder fiber, @Return @Nullable Object exit) {
+      if (exit != null && Fiber.running() != null && isRunByRuntime()) {
+        Results.take(Fiber.of(fiber).end, Deeds.Waiter.BLOCKED);
+      }
       ReadExit.exit(fiber, exit);
+    }
+
+    private static boolean isRunByRuntime() {
+      return Callers.first(type -> type.getName().startsWith("zio.") && !type.getName().equals(FIBER))
+          .filter(type -> type.getName().startsWith("zio.Runtime"))
+          .isPresent();
     }
   }
 
@@ -397,7 +407,7 @@ public final class ZioHooks {
     @OnMethodExit
     public static void exit(@This Holder answer, @Return @Nullable Object value) {
       if (value != null) {
-        Results.takeFrom(answer);
+        Results.takeFrom(answer, Deeds.Waiter.BLOCKED);
       }
     }
   }

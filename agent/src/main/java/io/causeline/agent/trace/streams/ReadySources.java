@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadySources {
   private static final ThreadLocal<@Nullable Object> FUTURE = new ThreadLocal<>();
 
+  /** What has completed the future, and whether the source's maker has made that too. */
+  private record Ready(Completion sends, boolean isMakers) {}
+
   private ReadySources() {}
 
   /** Notes that the thread makes a source of this future, or with null, has done so. */
@@ -47,7 +50,8 @@ public final class ReadySources {
       Frame maker = Frames.current().top();
       Completion read =
           maker.resultFrom() == future && maker.isRecorded() ? readApart(future) : null;
-      source.causelineHold(Completion.both(read, Outcomes.of(future)));
+      Completion sends = Completion.both(read, Outcomes.of(future));
+      source.causelineHold(sends == null ? null : new Ready(sends, Waits.isMadeIn(maker, future)));
     }
   }
 
@@ -62,12 +66,21 @@ public final class ReadySources {
     }
   }
 
-  /** Notes that its element is taken: by its own stage, or by one that runs no substream for it. */
+  /**
+   * Notes that its element is taken: by its own stage, by one that runs no substream for it, or as
+   * a graph is built, which {@code concat} does. Whoever takes it goes on after the completion.
+   */
   public static void take(Holder source) {
-    if (source.causelineHeld() instanceof Completion sends) {
+    if (source.causelineHeld() instanceof Ready ready) {
+      Frame frame = Frames.current().top();
       StreamStage stage = StreamStage.running();
+      if (stage == null && ready.isMakers) {
+        Waits.join(frame, ready.sends);
+      } else {
+        Waits.follow(frame, ready.sends);
+      }
       if (stage != null) {
-        stage.take(stage.actor.inHandAnd(sends));
+        stage.take(stage.actor.inHandAnd(ready.sends));
       }
     }
   }

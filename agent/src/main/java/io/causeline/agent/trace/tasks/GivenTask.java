@@ -1,6 +1,7 @@
 package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.code.Callers;
 import io.causeline.agent.trace.code.Libraries;
 import io.causeline.agent.trace.code.LibraryTasks;
 import io.causeline.agent.trace.code.TaskOrigins;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,27 +26,26 @@ import org.jspecify.annotations.Nullable;
  * The library keeps the task itself. This takes its place only in the call that runs it.
  */
 public final class GivenTask implements Runnable, Callable<Object> {
-  /**
-   * An executor may pass a task on to another, so nothing tells how many runs are due. A note
-   * therefore lasts as long as its task.
-   */
+  /** A task's note lasts until it is given again. */
   private static final IdentityTable<Note> NOTES = new IdentityTable<>();
 
-  /** For a task that has had several givers. */
-  private static final Note SHARED = new Note(null, 0, new WeakReference<>(null), null, null);
+  /** For a task that several have given before it had run for one. */
+  private static final Note SHARED = new Note(null, 0, new WeakReference<>(null), null, null, new AtomicInteger(1));
 
   /**
    * @param setUp null if the giver had no past, or if the task is a future's
    * @param turn the giver's
    * @param runs null unless the task is periodic
    * @param promised null unless the executor is known to keep all its tasks in order
+   * @param due the runs that have yet to begin, or more
    */
   private record Note(
       @Nullable SetUp setUp,
       long turn,
       WeakReference<Object> executor,
       @Nullable PeriodicRuns runs,
-      @Nullable OneThread promised) {}
+      @Nullable OneThread promised,
+      AtomicInteger due) {}
 
   private final Object task;
   private final Note note;
@@ -99,8 +100,19 @@ public final class GivenTask implements Runnable, Callable<Object> {
     Note inner = own == task ? null : NOTES.get(own);
     WeakReference<Object> chosen =
         inner != null && inner.turn == turn ? inner.executor : new WeakReference<>(executor);
-    Note given = new Note(setUp, turn, chosen, isPeriodic ? new PeriodicRuns() : null, promised);
-    NOTES.update(task, old -> old == null ? given : isSameGiving(old, given) ? old : SHARED);
+    PeriodicRuns runs = isPeriodic ? new PeriodicRuns() : null;
+    Note given = new Note(setUp, turn, chosen, runs, promised, new AtomicInteger(1));
+    NOTES.update(task, old -> old == null || old.due.get() <= 0 ? given : both(old, given));
+  }
+
+  private static Note both(Note old, Note given) {
+    if (!isSameGiving(old, given)) {
+      return SHARED;
+    } else if (old.executor.get() == given.executor.get()) {
+      // Any other executor has only had it passed on.
+      old.due.incrementAndGet();
+    }
+    return old;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -120,10 +132,16 @@ public final class GivenTask implements Runnable, Callable<Object> {
   static Object inPlaceOf(Object task, LoneThread lone, boolean startsAfresh) {
     Note note = NOTES.get(task);
     Frame top = Frames.current().top();
-    if (note == null
-        || note.turn == top.turn()
-        || isBegunIn(top, task, note)
-        || top.traced != null) {
+    if (note == null || note.turn == top.turn() || top.traced != null) {
+      return task;
+    }
+    boolean isBegun = isBegunIn(top, task, note);
+    if (!isBegun && isRunByHand()) {
+      return task;
+    } else if (note.runs == null && note != SHARED) {
+      note.due.decrementAndGet();
+    }
+    if (isBegun) {
       return task;
     }
     Object executor = note.executor.get();
@@ -135,6 +153,11 @@ public final class GivenTask implements Runnable, Callable<Object> {
             && note.promised == null
             && (!hasSeveral || startsAfresh);
     return isLoops ? task : new GivenTask(task, note, lone, !hasSeveral && !startsAfresh);
+  }
+
+  /** A note outlasts its run, so the application may be calling the task again itself. */
+  private static boolean isRunByHand() {
+    return Callers.first(type -> Whose.of(type) == Whose.OWN).isPresent();
   }
 
   /** A wrapper that completes the task's future must do so in the same frame. */

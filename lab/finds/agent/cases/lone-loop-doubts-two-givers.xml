@@ -1,0 +1,1 @@
+task-on-a-servers-pool.xml
