@@ -6,6 +6,6 @@
 
 **Cause.** The default dispatcher of plugins is pinned. So the plugin's futures were tasks of an executor with one thread, and each followed all earlier requests. The contract says that the journal orders nothing.
 
-**Fix.** A continuation that works for a store's request neither follows such an executor's tasks nor is followed by them. That goes by its owner, and not by the dispatcher, so it also holds for a pool of the plugin's own.
+**Fix.** A continuation that works for a store's request neither follows such an executor's tasks nor is followed by them, on the thread of the store's own actor. [At first that held on any executor](plugins-tasks-leave-the-applications-executor.md).
 
-**Test.** The find.
+**Tests.** The hop `journal` in `LibrariesIT.strangersStayStrangers`, and the find.

@@ -639,11 +639,13 @@ public final class Continuation {
 
   /**
    * Whether it follows the other tasks of an executor with one thread. A store's plugin serves
-   * every persistent actor, by default on one thread, and orders none of them.
+   * every persistent actor, by default on its actor's only thread, which orders none of them.
    */
   boolean takesTurn() {
     return isApplications()
-        && !(setUp != null && setUp.owner instanceof TracedActor owner && owner.isStore);
+        && !(setUp != null
+            && setUp.owner instanceof TracedActor owner
+            && owner.storesThread == Thread.currentThread().getId());
   }
 
   /** An application's callback receives a reply even if it does nothing with it. */

@@ -309,6 +309,7 @@ public final class SetUp extends OwnCarrier {
     TracedActor running = frame.traced;
     if (running != null && running.isStore) {
       running.describeAsFrameworks();
+      running.storesThread = Thread.currentThread().getId();
       return running;
     }
     Extras extras = frame.continuation.servesRelayed() ? frame.continuation.setUp().extras : null;

@@ -90,6 +90,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Whether it is that, or a snapshot store's. Its code may tell the application of a request. */
   public boolean isStore;
 
+  /** The id of the thread on which such a store has last set something up. */
+  long storesThread;
+
   JournalRoute.Call breakerCall = JournalRoute.Call.OTHER;
 
   boolean doesIo;
