@@ -1,11 +1,10 @@
 package io.causeline.recorder;
 
-import java.util.HashMap;
-import io.causeline.recorder.fields.Collected;
 import io.causeline.recorder.base.ClassBits;
 import io.causeline.recorder.base.ClassNotes;
 import io.causeline.recorder.base.ClassTable;
 import io.causeline.recorder.fields.AllowedMethods;
+import io.causeline.recorder.fields.Collected;
 import io.causeline.recorder.fields.Constants;
 import io.causeline.recorder.fields.FieldPath;
 import io.causeline.recorder.fields.HashedFields;
@@ -28,6 +27,7 @@ import io.causeline.wire.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package io.causeline.recorder;
 
-import java.util.Map;
-import io.causeline.recorder.fields.Collected;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.base.Locator;
 import io.causeline.recorder.base.Sites;
 import io.causeline.recorder.base.ThreadNames;
+import io.causeline.recorder.fields.Collected;
 import io.causeline.recorder.fields.LoadedClasses;
 import io.causeline.recorder.fields.SendFinder;
 import io.causeline.recorder.jit.Stable;
@@ -20,6 +19,7 @@ import io.causeline.wire.Stamp;
 import io.causeline.wire.Undelivered;
 import io.causeline.wire.batch.IdCodes;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package io.causeline.agent.effects;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.IdentityTable;
@@ -20,6 +19,7 @@ import io.causeline.agent.weave.Signs;
 import io.causeline.recorder.fields.StoredField;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** cats-effect 3. */

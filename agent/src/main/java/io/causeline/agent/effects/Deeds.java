@@ -80,7 +80,9 @@ final class Deeds implements Continuation.Witness {
   public void beforeWait() {
     if (waiter == Waiter.GROUP) {
       return;
-    } else if (waiter != Waiter.BLOCKED && isInterruptible.getAsBoolean() && (waiter == Waiter.FIBER || isLibraryReading())) {
+    } else if (waiter != Waiter.BLOCKED
+        && isInterruptible.getAsBoolean()
+        && (waiter == Waiter.FIBER || isLibraryReading())) {
       noteWait();
     } else {
       noteSureWait();

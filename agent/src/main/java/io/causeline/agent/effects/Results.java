@@ -1,9 +1,8 @@
 package io.causeline.agent.effects;
 
-import io.causeline.agent.trace.Node;
-import io.causeline.wire.Stamp;
 import io.causeline.agent.effects.Deeds.Waiter;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.core.Completion;
 import io.causeline.agent.trace.core.Folds;
@@ -11,6 +10,7 @@ import io.causeline.agent.trace.core.Frame;
 import io.causeline.agent.trace.core.Frames;
 import io.causeline.agent.trace.core.Outcomes;
 import io.causeline.agent.trace.core.Waits;
+import io.causeline.wire.Stamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

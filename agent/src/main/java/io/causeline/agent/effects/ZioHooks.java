@@ -355,7 +355,8 @@ public final class ZioHooks {
     }
 
     private static boolean isRunByRuntime() {
-      return Callers.first(type -> type.getName().startsWith("zio.") && !type.getName().equals(FIBER))
+      return Callers.first(
+              type -> type.getName().startsWith("zio.") && !type.getName().equals(FIBER))
           .filter(type -> type.getName().startsWith("zio.Runtime"))
           .isPresent();
     }

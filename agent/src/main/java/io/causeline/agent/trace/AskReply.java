@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An ask's reply as it was sent. A future that only waited for it, as {@code allOf} does, holds a
- * part instead. That keeps the message alive only if a rule needs a field that may yet change,
- * and only until it has been received.
+ * part instead. That keeps the message alive only if a rule needs a field that may yet change, and
+ * only until it has been received.
  */
 public final class AskReply {
   public final boolean isPart;

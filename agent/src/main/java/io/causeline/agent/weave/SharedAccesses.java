@@ -169,7 +169,8 @@ final class SharedAccesses {
     if (step instanceof MethodInsnNode call && type.name.endsWith("/Trampoline")) {
       showBounce(method, call);
     } else if (step instanceof MethodInsnNode call && isToConsumer(call)) {
-      method.instructions.insertBefore(call, call("beforeConsumer", new VarInsnNode(Opcodes.ALOAD, 0)));
+      method.instructions.insertBefore(
+          call, call("beforeConsumer", new VarInsnNode(Opcodes.ALOAD, 0)));
     } else if (step instanceof MethodInsnNode call) {
       SharedAccess access = SharedAccess.of(call);
       if (access != null) {

@@ -30,7 +30,8 @@ public final class GivenTask implements Runnable, Callable<Object> {
   private static final IdentityTable<Note> NOTES = new IdentityTable<>();
 
   /** For a task that several have given before it had run for one. */
-  private static final Note SHARED = new Note(null, 0, new WeakReference<>(null), null, null, new AtomicInteger(1));
+  private static final Note SHARED =
+      new Note(null, 0, new WeakReference<>(null), null, null, new AtomicInteger(1));
 
   /**
    * @param setUp null if the giver had no past, or if the task is a future's

@@ -55,7 +55,9 @@ public final class TaskLoop {
     /** The past of the thread that has started this one. */
     @Nullable Completion start;
 
-    /** Whether its pool is known to have several threads. A call inside a wrapper does not show it. */
+    /**
+     * Whether its pool is known to have several threads. A call inside a wrapper does not show it.
+     */
     boolean startsAfresh;
 
     final LoneThread lone = new LoneThread();
