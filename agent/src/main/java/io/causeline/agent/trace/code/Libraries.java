@@ -86,6 +86,11 @@ public final class Libraries {
         || className.startsWith("kotlinx.coroutines.");
   }
 
+  /** Whether its tasks are how a library takes the application's callbacks to such a pool. */
+  static boolean handsOverOnLoops(Class<?> task) {
+    return task.getName().startsWith("io.vertx.core.");
+  }
+
   /** Whether such a pool runs all its tasks in order, and is none that a group shares out. */
   public static boolean keepsOrder(Object executor) {
     return KEEPS_ORDER.get(executor.getClass()) && Reflect.callNullable(executor, "parent") == null;

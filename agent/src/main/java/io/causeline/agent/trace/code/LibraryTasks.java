@@ -134,13 +134,13 @@ public final class LibraryTasks {
     return layer;
   }
 
-  /** The application's task, also inside any library's wrappers. Null if there is none. */
+  /** The task that calls the application, also inside any library's wrappers. Null if none does. */
   public static @Nullable Object ownTaskIn(Object task) {
     return ownTaskIn(task, DEPTH_MAX);
   }
 
   private static @Nullable Object ownTaskIn(Object task, int depthLeft) {
-    if (Whose.of(task.getClass()) == Whose.OWN) {
+    if (Whose.of(task.getClass()) == Whose.OWN || Libraries.handsOverOnLoops(task.getClass())) {
       return task;
     }
     List<StoredField> fields = LAYOUTS.get(task.getClass()).inner;
