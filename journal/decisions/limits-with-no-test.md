@@ -15,3 +15,19 @@ These are the rest. Nobody has tried to fix those that are open, so none is know
 | noted-60, noted-63 to noted-66, noted-68, noted-70, noted-71 | Open. Each is a gap where the monitors lack the evidence, and the manual describes it in its place |
 | noted-48 | No bug. With two cores for each JVM, [the cluster stayed up](proof-runs.md#a-hundred-pekko-jvms-at-debb4629) with the agent and without |
 | noted-52, noted-61, noted-62, noted-67, noted-69, noted-72, and what remains of K10, stress-1, core-3, record-4, public-7, load-4, K20 and apps-7 | Open, and [listed](../../docs/known-issues.md#issues-with-no-test). They were not run again, so later fixes may have changed them |
+
+## The tests that they have now
+
+Each of these was then run, fails for the reason that its row gives, and has a case without the trigger that passes. No fix was tried.
+
+| Id | Test | It gave |
+|---|---|---|
+| noted-61 | `NeedlessGapsTest` | 451 reports of 3,000, and the rest under a gap |
+| noted-67 | The same | One unchecked trigger |
+| stress-1 | The same | An unchecked trigger, and only with no archive. With one, the hand-off is read from there |
+| record-4 | The same | An incomplete chain, 20 s after the node's return |
+| noted-72 | The same | `node-2` for `west` |
+| core-3 | `NodeGapsTest` | A gap of a day for a JVM that ran unheard for 13 s |
+| public-7 | The find method-needs-a-permission | 10 of 10 under a gap, and only for a method that the option `methods` allows |
+
+noted-62 is the frozen node of fleet-paused, and K10 is the restart of K14. In the audit's `all-killed`, all 429 violations were reported.

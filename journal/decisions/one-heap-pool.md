@@ -38,7 +38,7 @@ A use reports what it holds when it asks for room: once for a turn, a slice or a
 - The sizes are estimates, such as 48 bytes a key and five times a slice's cells for linking it. `heapHeldBytes` shows the account, to be held against the real heap.
 - A use learns of less room only when it next asks, and what a queue holds already stays until it is taken. The cache's last 15% are for that moment.
 - One piece of urgent work is admitted whatever its size, if no other is under way. So is one chain of checkpoints, or its partition would never be judged.
-- Stories, the one answer that the archive makes at a time, and the frames that wait for a slow peer (a quarter of the heap at most) are outside the pool. `MemoryPlanTest.soCanTheyBesideTheFramesForASlowPeer` is expected to fail: a full pool and those frames come to 1.15 heaps.
+- Stories and the one answer that the archive makes at a time are outside the pool. So were [the frames that wait for a slow peer](../bugs/overload/frames-outside-the-pool.md).
 
 ## Harmless work that looks deadly
 

@@ -1,4 +1,4 @@
-# In a burst, a hot key's partition is passed around and makes other rules late (open)
+# In a burst, a hot key's partition is passed around and makes other rules late (narrowed, and open)
 
 **Found by** a tester who tried [new shapes of overload](../../decisions/a-tester-of-the-limits.md). It was not compared with 0.8.0.
 
@@ -15,9 +15,29 @@ The machine was shared. A further run, whose cores others had from its start, wa
 
 **It breaks** [the promise](../../../docs/monitors.md#a-costly-rule) that in a burst a clause that dominates gives way. The overdue gap flags the late reports, so none is a silent miss.
 
-**Cause, by reading and with no profile.** One key is judged by one thread. `Effort` counts no time for a trigger that takes little work, and each trigger adds to its clause's allowance, so mere load on one key never makes a clause costly.
-`OwnShare` then takes the key's owner for a slow monitor, and lowers its share. The partition's next owner replays it from a checkpoint, looks slow in turn, and passes it on. Other rules' keys in that partition wait throughout.
+**Cause.** One key is judged by one thread, and at 450,000 messages a second it needs 1.1 to 1.8 of them on these cold monitors. `OwnShare` took the key's owner for a slow monitor, and lowered its share.
+Each move cost the partition 3 to 5 s, and its next owner looked slow in turn. Only keys in the two hot partitions are late, which is 2% of the other rule's reports.
 
-**Not tried.** A share could stay as it is while one partition alone holds its monitor up. A clause could give way once one of its keys takes a whole thread.
+A profile of 10 s of the burst has judging at 16% of all five monitors' samples, and the compilers at about 30%. Of the judging, two fifths is the hot triggers' own verdicts, and an eighth is indexing the hot row anew for each round of a search.
 
-**Test.** `lab/finds/run hot-key-is-passed-around`, which is expected to fail.
+## What was tried
+
+Each row is one run with the find's own settings, on five cores that nothing else used. The rest of the machine was busy.
+
+| Build | Reports over 10 s | Slowest | Changes of a share |
+|---|---|---|---|
+| Before | 7 of 392 | 15.9 s | 15 |
+| No share is ever lowered, as a bound | 0 of 389 | 3.0 s | 0 |
+| A hot partition does not count as its monitor's slowness, until it is 5 s late | 0 of 394; 7 of 387; 9 of 391 | 8.1, 14.2 and 13.7 s | 4, 9 and 5 |
+| **The same until it is 8.5 s late, measured over 1 s and not 2** | 7 of 396; 0 of 384 | 13.8 and 9.8 s | 6 and 4 |
+
+From the second row I expected a cure. That run was lucky: in the later ones the partition went at half of real time before anything had moved.
+
+`HotPartition` is kept. It leaves a partition that takes over half of its monitor's time out of that monitor's load, and lets it move at most once while it is behind.
+The cost: a monitor that is up to about five times too slow keeps a hot partition until that is 8.5 s late, where it passed it on at 1.5 s.
+
+**Letting the clause give way was not built.** It would save at most those two fifths, and a hot key's triggers that give way are never checked. That trades three million verdicts for seven late reports.
+
+**What is left.** A hot key that needs more than a thread makes its partition's other keys late. Their events would have to pass it, and its own wait in the log.
+
+**Tests.** `HotPartitionTest` and `LoadMeterTest`. `lab/finds/run hot-key-is-passed-around` is expected to fail, and passes in some runs.
