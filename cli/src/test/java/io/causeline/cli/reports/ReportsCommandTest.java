@@ -30,7 +30,7 @@ class ReportsCommandTest {
 
     assertThat(printed(command, Change.of(0, notice))).contains("perhaps only some");
     assertThat(printed(command, Change.of(9, notice.withKeys(List.of(Map.of("s", 7L))))))
-        .contains("s=7")
+        .contains("(s: 7)")
         .doesNotContain("perhaps");
   }
 
