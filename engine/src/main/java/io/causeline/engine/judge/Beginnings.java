@@ -153,7 +153,7 @@ final class Beginnings {
           return new Way(answer, link.way.andThen(link.cell));
         } else if (likely.isEmpty()
             && answer == Answer.UNKNOWN
-            && link.matches == Answer.YES
+            && (link.matches == Answer.YES || lacksOnlyItsOutcome(link, group))
             && (link.after == null || !link.way.cells.isEmpty())) {
           likely = link.way.andThen(link.cell);
         }
@@ -164,6 +164,13 @@ final class Beginnings {
       }
     }
     return new Way(best, likely);
+  }
+
+  /** A handler that a kill has cut short may well have taken its message. */
+  private boolean lacksOnlyItsOutcome(Link link, Group group) {
+    return key.undecided(link.cell, link.slot) == Doubt.NO_OUTCOME
+        && key.ways(link.cell, link.slot).stream()
+            .anyMatch(way -> way.bind(group.bindings.clone()) == Answer.YES);
   }
 
   private boolean mayPrecede(long clock, int later) {

@@ -4,6 +4,7 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Slot;
+import io.causeline.rules.Relation;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ final class LostBeyondCrossing implements Hider {
     long event = key.row.id(sought.later());
     long to = Math.max(sought.to(), key.row.clock(sought.later()));
     if (!isAnyLost(key, sought)
-        || !key.coverage.crossings().wasAnyRead(sought.from(), to + sought.trial().skew)) {
+        || !key.coverage.crossings().wasAnyRead(sought.from(), to + sought.trial().skew)
+        || (sought.relation() == Relation.CAUSED_BY && proofs.knowsCauses(sought))) {
       return null;
     }
     Answer none =

@@ -120,6 +120,16 @@ final class OutcomeWait {
     looksAgain = true;
   }
 
+  /**
+   * Says that all which the trigger at hand may still report was settled from this time on. Its wait
+   * is counted from then, so that one partner's wait does not use up the next one's.
+   */
+  void awaitsNothingBefore(long clock) {
+    if (noted > 0 && ofTrigger == null && ofHistory == null) {
+      since = Math.max(since, clock);
+    }
+  }
+
   /** Whether the trigger at hand has met a record whose outcome is still to come. */
   boolean mayDecide() {
     return looksAgain;

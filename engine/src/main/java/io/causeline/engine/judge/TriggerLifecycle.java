@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -305,6 +306,13 @@ final class TriggerLifecycle {
   private long act(Trial trial) {
     Check check = trial.check;
     if (check.relation == Relation.CONCURRENT_WITH) {
+      if (!check.hasSeveralWays && outcomes.waits(check, trial.use)) {
+        IntStream.concat(ruling.counted.intStream(), ruling.possible.intStream())
+            .filter(partner -> !isReported(trial, partner))
+            .mapToLong(partner -> settledAt(trial, partner))
+            .min()
+            .ifPresent(outcomes::awaitsNothingBefore);
+      }
       for (int partner : ruling.counted.toIntArray()) {
         if (!report(trial, partner)) {
           mayYetReport(trial, partner);
@@ -339,6 +347,10 @@ final class TriggerLifecycle {
     }
     long keptUntil = suspicion.keptUntil(trial, ruling);
     return keptUntil != 0 ? keptUntil : judge.dueAt(trial, ruling);
+  }
+
+  private boolean isReported(Trial trial, int partner) {
+    return row.notes.get(Keys.code(evidence.reportId(key.withValues(trial), partner))) != Notes.ABSENT;
   }
 
   private void mayYetReport(Trial trial, int partner) {

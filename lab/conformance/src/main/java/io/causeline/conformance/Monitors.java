@@ -142,6 +142,9 @@ final class Monitors {
 
   private EngineConfig config(long tickMicros) {
     var config = new EngineConfig(twists.contains(Twist.EXPIRED_IDS) ? 1 << 10 : 64 << 20);
+    // A real log keeps what late checking needs, as far as it has room.
+    config.logKeeps = slice -> true;
+    config.allLogsReach = slice -> true;
     config.slicesAhead = 1 + dice.below(4);
     config.witnessesWorthAsking = config.slicesAhead % 2 == 0 ? 1 : config.witnessesWorthAsking;
     config.missesTolerated = config.slicesAhead > 1 ? 0 : config.missesTolerated;

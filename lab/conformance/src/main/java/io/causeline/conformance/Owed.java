@@ -40,6 +40,9 @@ final class Owed {
 
   private final Set<Long> beforeWrite = new HashSet<>();
 
+  /** The times of the {@code persists}, each of which is a write itself. */
+  private final Set<Long> persisted = new HashSet<>();
+
   private final RuleSet rules;
   private final @Nullable Edits edits;
   private final String lostNode;
@@ -69,6 +72,12 @@ final class Owed {
             .mapToLong(arrival -> BatchHeader.read(arrival.batch()).watermark())
             .max()
             .orElse(Agents.JOINED_AT);
+    truth.forEachInCausalOrder(
+        event -> {
+          if (event.kind() == EventKind.SEND && event.message() != null && event.message().isPersisted()) {
+            persisted.add(event.micros());
+          }
+        });
     if (harmful.equals(Set.of(Twist.NEIGHBOUR_DEATH))) {
       truth.forEachInCausalOrder(events::add);
       findTainted();
@@ -140,6 +149,7 @@ final class Owed {
             || (lostNodeIsOutOfScope && beforeWrite.isEmpty()))
         && !afterLostNode.contains(verdict.micros())
         && !(clause.relation().forward() && beforeWrite.contains(verdict.micros()))
+        && !(clause.relation().forward() && persisted.contains(verdict.micros()))
         && !isKnownToGiveUp(clause)
         && (lostNodeIsOutOfScope
             || clause.relation().backward()

@@ -28,7 +28,13 @@ class RareCasesTest {
     "27000000221, a namesake leaves the order of a near match unknown",
     "167015002547, an early read has a lower clock than its write",
     "130030039670, a trigger is held against many old events on a slow network",
-    "7160200300159, a trigger that awaits a handler is costly to look at"
+    "7160200300159, a trigger that awaits a handler is costly to look at",
+    "140010085852, a race waits for one partner and then for another",
+    "166400005341, a kill cuts short the handler that begins a sequence",
+    "11160700000414, a trigger's causes are all known and pass Kafka beside a loss",
+    "150010059722, a node returns after a silence of 400 s",
+    "161800000772, a node dies between a write and its confirmation",
+    "3200001645, a persists is a trigger beside an unrelated death"
   })
   void passes(long seed, String what) {
     assertThat(Case.of(seed).run().faults()).as(what).isEmpty();
