@@ -93,9 +93,10 @@ public final class GrpcHooks {
         @FieldValue("callOptions") Object options) {
       String host = hostOf(streams);
       Call delayed = Calls.heldBy(listener);
-      Call call = delayed == null ? Call.make(Protocol.GRPC, host, portOf(streams)) : delayed;
+      int port = Call.isListed(host) ? portOf(streams) : 0;
+      Call call = delayed == null ? Call.make(Protocol.GRPC, host, port) : delayed;
       if (delayed != null) {
-        delayed.direct(host, portOf(streams));
+        delayed.direct(host, port);
       }
       Object executor = Reflect.callNullable(options, "getExecutor");
       if (executor != null && executor.getClass().getName().equals(THREADLESS)) {

@@ -43,7 +43,8 @@ public final class PooledRequest implements InvocationHandler {
   /** Records the request, and returns it with its stamp. */
   public static Object send(Object pool, Object request) {
     String host = (String) Reflect.call(pool, "hcps", "host");
-    Call call = Call.make(Protocol.HTTP, host, portOf(Reflect.call(pool, "hcps")));
+    int port = Call.isListed(host) ? portOf(Reflect.call(pool, "hcps")) : 0;
+    Call call = Call.make(Protocol.HTTP, host, port);
     BEING_MADE.set(call);
     return stamped(request, call.stampRequest(host, isWhole(request)));
   }

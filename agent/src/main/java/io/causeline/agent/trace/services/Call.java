@@ -134,7 +134,12 @@ public final class Call {
   }
 
   private static long addressOf(@Nullable String host, int port) {
-    return host != null && stamps.goTo(host) ? Addresses.called(host, port) : 0;
+    return host != null && isListed(host) ? Addresses.called(host, port) : 0;
+  }
+
+  /** Only a call to such a host needs its port. */
+  public static boolean isListed(@Nullable String host) {
+    return stamps.goTo(host);
   }
 
   /** Notes where a request goes that was made before its address was known. */
