@@ -34,4 +34,4 @@
 | 7160200300159 | A rule with no key stops `checkedThrough`, on a slow network with short searches, so later violations have no answer when the case ends. 0.8.0 does the same. It looked like archive-rounds | [Fixed](archive-rounds.md) |
 | 168200300114, 168200300138 | A true report is late beside an unrelated dead node and a late one, as in 168200000757. 0.8.0 does the same | Open: [two waits add up](waits-add-up.md) |
 | 3200001645 | A trigger with a forward window is unchecked beside an unrelated dead node | The test was wrong. The trigger is a `persists`, which is a write that the dead node may have read, as the contract says. The test knew that only of the writes that are queried |
-| 17166000010685 | A killed container gets the loss "it ran on after it was declared gone", and a trigger near it a needless gap | Open. By reading, one of its messages is received within 5 s of its end, which counts as a sign of life |
+| 17166000010685 | A killed container gets the loss "it ran on after it was declared gone", and a trigger near it a needless gap | The test was wrong. A message of that node was taken 400 s after it was sent. A real agent says how old such a cause is, and the test's did not |

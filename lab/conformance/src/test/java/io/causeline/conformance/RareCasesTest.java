@@ -34,7 +34,8 @@ class RareCasesTest {
     "11160700000414, a trigger's causes are all known and pass Kafka beside a loss",
     "150010059722, a node returns after a silence of 400 s",
     "161800000772, a node dies between a write and its confirmation",
-    "3200001645, a persists is a trigger beside an unrelated death"
+    "3200001645, a persists is a trigger beside an unrelated death",
+    "17166000010685, a killed container's message is taken minutes later"
   })
   void passes(long seed, String what) {
     assertThat(Case.of(seed).run().faults()).as(what).isEmpty();
