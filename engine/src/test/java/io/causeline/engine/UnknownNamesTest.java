@@ -96,6 +96,33 @@ class UnknownNamesTest {
     assertThat(scene.counts("r").unchecked()).isEqualTo(1 - reports);
   }
 
+  /** A JVM with no agent may have had the name, and the event. */
+  @ParameterizedTest
+  @CsvSource({
+    "be followed by, DECLARED_CALLS",
+    "cause, DECLARED_CALLS",
+    "be preceded by, DECLARED_CALLS",
+    "be caused by, DECLARED_CALLS",
+    "be followed by, DECLARED_TOPIC",
+    "be preceded by, DECLARED_TOPIC",
+    "be followed by, DECLARED_JOURNAL"
+  })
+  void itStaysASuspectIfItsFlowHasACrossing(String relation, Hideout way) throws RuleException {
+    Scene scene = scene("must " + relation + " any sends Typo(shipment: s)");
+    scene.pass(ofSeconds(3));
+    Scene.Entity dock = scene.east.start("Dock", 7).wakes();
+    way.enter(dock, 1);
+    dock.sends(new Release(7));
+    way.leave(dock, 2);
+    scene.pass(Duration.ofMinutes(3));
+
+    scene.engine.unknownNames(Map.of());
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.suspects()).hasSize(1);
+  }
+
   @Test
   void anotherAlternativeStillDecides() throws RuleException {
     Scene scene =

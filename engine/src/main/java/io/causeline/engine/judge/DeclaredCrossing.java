@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link Blindspot#DECLARED_CROSSING}. */
 final class DeclaredCrossing implements Hider {
+  private static final Unmonitored EVERY_CROSSING = new Unmonitored(List.of("*"), true, true);
+
   @Override
   public @Nullable Doubt before(Key key, Sought sought, Proofs proofs) {
-    Unmonitored declared = sought.check().rule.unmonitored();
+    Unmonitored declared = declared(key, sought);
     // An actor goes on from a JVM that is no peer only by what it recovers.
     Unmonitored ways =
         sought.isOfSteps() ? new Unmonitored(List.of(), false, declared.journal()) : declared;
@@ -21,7 +23,7 @@ final class DeclaredCrossing implements Hider {
         mayHaveCrossed(key, sought, ways, /* inwards= */ true, to)
             && !proofs.shows(
                 sought,
-                Trial.NoteKind.NO_UNMONITORED_END,
+                kindOfNote(key, sought),
                 /* backward= */ true,
                 () ->
                     UnmonitoredEnds.noneBefore(
@@ -30,14 +32,14 @@ final class DeclaredCrossing implements Hider {
 
   @Override
   public @Nullable Doubt after(Key key, Sought sought, Proofs proofs) {
-    Unmonitored ways = sought.check().rule.unmonitored();
+    Unmonitored ways = declared(key, sought);
     long event = key.row.id(sought.earlier());
     return doubtIf(
         (ways.journal() && key.isPersists(sought.earlier()))
             || (mayHaveCrossed(key, sought, ways, /* inwards= */ false, sought.to())
                 && !proofs.shows(
                     sought,
-                    Trial.NoteKind.NO_UNMONITORED_END,
+                    kindOfNote(key, sought),
                     /* backward= */ false,
                     () ->
                         UnmonitoredEnds.noneAfter(
@@ -56,13 +58,29 @@ final class DeclaredCrossing implements Hider {
 
   @Override
   public @Nullable Doubt anywhere(Key key, Sought sought) {
-    return doubtIf(!sought.check().rule.unmonitored().isEmpty());
+    return doubtIf(!declared(key, sought).isEmpty());
   }
 
   @Override
   public @Nullable Doubt between(Key key, Sought sought, Proofs proofs, BooleanSupplier leaves) {
     Doubt enters = before(key, sought, proofs);
     return enters != null && leaves.getAsBoolean() ? enters : null;
+  }
+
+  /**
+   * A JVM that brings a name late does not show that none had it before. One with no agent may have,
+   * beyond any crossing.
+   */
+  private static Unmonitored declared(Key key, Sought sought) {
+    return lackedName(key, sought) ? EVERY_CROSSING : sought.check().rule.unmonitored();
+  }
+
+  private static Trial.NoteKind kindOfNote(Key key, Sought sought) {
+    return lackedName(key, sought) ? Trial.NoteKind.NO_CROSSING : Trial.NoteKind.NO_UNMONITORED_END;
+  }
+
+  private static boolean lackedName(Key key, Sought sought) {
+    return NameWait.wasKept(key.row, sought.check(), sought.trial().use);
   }
 
   private static boolean mayHaveCrossed(

@@ -8,7 +8,7 @@ import io.causeline.engine.state.Row;
 
 /**
  * Keeps a trigger that lacks an event whose class or kind no JVM has had. If a service brings that
- * name later, it was not misspelt, and the trigger gets its report. A note holds the time until
+ * name later, it was not misspelt, and the trigger is judged again. A note holds the time until
  * which it is kept.
  */
 final class NameWait {
@@ -27,9 +27,12 @@ final class NameWait {
 
   /** Whether a trigger is kept, and must not be judged yet. */
   boolean holds(Check check, int use) {
+    return wasKept(row, check, use) && (!check.target.unknownNames.isEmpty() || hasUnreadJoin());
+  }
+
+  static boolean wasKept(Row row, Check check, int use) {
     return TriggerState.of(row.use(use)).isUnderGap()
-        && row.notes.get(code(check, use)) != Notes.ABSENT
-        && (!check.target.unknownNames.isEmpty() || hasUnreadJoin());
+        && row.notes.get(code(row, check, use)) != Notes.ABSENT;
   }
 
   /** The JVM that brings the name may have run unheard, which only its first batch says. */
@@ -41,16 +44,16 @@ final class NameWait {
   /** Returns when such a trigger is due, or that it is done with. */
   long keep(Check check, int use) {
     long frontier = key.moment.frontier();
-    long until = row.notes.get(code(check, use));
+    long until = row.notes.get(code(row, check, use));
     // Under a rule that is misspelt, every trigger comes here.
     if (until == Notes.ABSENT && limits.of(check).awaitedNames().isRare(frontier)) {
       until = frontier + KEPT_MICROS;
-      row.notes.put(row.id(row.cellOf(use)), code(check, use), until);
+      row.notes.put(row.id(row.cellOf(use)), code(row, check, use), until);
     }
     return frontier < until ? frontier + LOOK_EVERY : TriggerLifecycle.DONE;
   }
 
-  private long code(Check check, int use) {
+  private static long code(Row row, Check check, int use) {
     return Trial.code(check, row.id(row.cellOf(use)), Trial.NoteKind.AWAITS_NAME, 0);
   }
 }

@@ -131,6 +131,7 @@ final class Trial {
     NEEDED_BY_CHAIN,
     /** A violation that is proved, and whose report waits only for its chain. */
     AWAITS_CHAIN,
-    AWAITS_NAME
+    AWAITS_NAME,
+    NO_CROSSING
   }
 }
