@@ -69,6 +69,6 @@ Weir and Yard ran once each, with seed 1 and under a minute of faults, and both 
 | Weir: 155 lost gaps, and 40 that webhooks lacked | The checker's. They were for classes that had since come, and so were withdrawn | Such a gap may go, if it has closed with nothing left |
 | Weir: a story's verdict of `hseq` | Ours. Weir shares Mill's rules, and knew a sequence by its name | It knows both |
 | Both: one answer 409 | The clients'. Each was from a monitor that had just stood still, whose basis was old | They repeat the change |
-| Yard: 77 false verdicts in stories | The product's: [a removed rule's race](../bugs/clients/removed-race-names-both-events.md) | Open |
+| Yard: 77 false verdicts in stories | The product's: [a removed rule's race](../bugs/clients/removed-race-names-both-events.md) | Fixed |
 
 A first run of Yard, at three times its load and beside a build, was stopped after 11 minutes with no verdict.

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A story stays true whatever has since been edited or deleted. */
 class StoryTest {
@@ -106,7 +105,6 @@ class StoryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "removed-race-names-both-events", withExceptions = AssertionError.class)
   void aRemovedRuleNamesOnlyTheTriggerOfARace() throws RuleException {
     var race =
         new Scene(
@@ -123,6 +121,23 @@ class StoryTest {
     assertThat(story.verdicts())
         .extracting(Verdict::trigger)
         .containsExactly(race.reports().get(0).trigger());
+  }
+
+  @Test
+  void itNamesBothEventsIfTheyHaveOnePattern() throws RuleException {
+    var race =
+        new Scene(
+            "rule race { when any sends Release(shipment: s)"
+                + " must not be concurrent with any sends Release(shipment: s) within 2s }");
+    race.pass(ofSeconds(3));
+    race.west.start("Dock", 2).wakes().sends(new Release(7));
+    race.east.start("Dock", 1).wakes().sends(new Release(7));
+    race.pass(ofSeconds(8));
+    race.apply("rule other { never Dock fails }");
+    Story story =
+        race.engine.story(SEVEN, captured, all -> new SceneSources(race, all, size -> {}, 0));
+
+    assertThat(story.verdicts()).extracting(Verdict::trigger).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test

@@ -9,7 +9,11 @@ import io.causeline.report.Report;
 import io.causeline.report.Story.Outcome;
 import io.causeline.report.Story.Verdict;
 import io.causeline.rules.Clause;
+import io.causeline.rules.Rule;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,7 @@ final class FormerRules {
   private final List<Vertex> matches;
   private final Sources sources;
   private final Map<String, Long> endedAt = new TreeMap<>();
+  private final Map<String, Set<Integer>> mirrored = new HashMap<>();
   private final Set<String> names = new TreeSet<>();
 
   /** The matches are given by clock. */
@@ -79,10 +84,27 @@ final class FormerRules {
     return sources.stored(suspects, rule, null, from, end + Timing.WRITE_AWAITED);
   }
 
-  private static Stream<String> triggersOf(Report report) {
+  /** A pair has one report. Its other event is known to be a trigger only by the same pattern. */
+  private Stream<String> triggersOf(Report report) {
+    boolean bothAre =
+        Clause.isOfPairs(report.clauseText())
+            && report.ruleText() != null
+            && mirrored.computeIfAbsent(report.ruleText(), FormerRules::mirroredClauses).contains(report.clause());
     return Stream.concat(
-        Stream.of(report.trigger()),
-        Clause.isOfPairs(report.clauseText()) ? report.matches().stream() : Stream.empty());
+        Stream.of(report.trigger()), bothAre ? report.matches().stream() : Stream.empty());
+  }
+
+  /** The numbers of a rule's clauses whose event is written as its trigger is. */
+  private static Set<Integer> mirroredClauses(String ruleText) {
+    try {
+      Rule rule = RuleCompiler.compile("former", ruleText).rules().get(0);
+      return rule.clauses().stream()
+          .filter(it -> rule.when().size() == 1 && it.target().text().equals(rule.trigger().text()))
+          .map(Clause::number)
+          .collect(Collectors.toSet());
+    } catch (RuleException needsItsDeclarations) {
+      return Set.of();
+    }
   }
 
   private static Verdict verdict(String event, Outcome outcome, Report report) {
