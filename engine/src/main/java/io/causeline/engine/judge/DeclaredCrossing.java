@@ -68,8 +68,8 @@ final class DeclaredCrossing implements Hider {
   }
 
   /**
-   * A JVM that brings a name late does not show that none had it before. One with no agent may have,
-   * beyond any crossing.
+   * A JVM that brings a name late does not show that none had it before. One with no agent may
+   * have, beyond any crossing.
    */
   private static Unmonitored declared(Key key, Sought sought) {
     return lackedName(key, sought) ? EVERY_CROSSING : sought.check().rule.unmonitored();

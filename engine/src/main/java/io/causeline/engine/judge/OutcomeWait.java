@@ -121,8 +121,8 @@ final class OutcomeWait {
   }
 
   /**
-   * Says that all which the trigger at hand may still report was settled from this time on. Its wait
-   * is counted from then, so that one partner's wait does not use up the next one's.
+   * Says that all which the trigger at hand may still report was settled from this time on. Its
+   * wait is counted from then, so that one partner's wait does not use up the next one's.
    */
   void awaitsNothingBefore(long clock) {
     if (noted > 0 && ofTrigger == null && ofHistory == null) {

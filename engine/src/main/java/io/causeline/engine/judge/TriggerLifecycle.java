@@ -350,7 +350,8 @@ final class TriggerLifecycle {
   }
 
   private boolean isReported(Trial trial, int partner) {
-    return row.notes.get(Keys.code(evidence.reportId(key.withValues(trial), partner))) != Notes.ABSENT;
+    return row.notes.get(Keys.code(evidence.reportId(key.withValues(trial), partner)))
+        != Notes.ABSENT;
   }
 
   private void mayYetReport(Trial trial, int partner) {

@@ -89,7 +89,9 @@ final class FormerRules {
     boolean bothAre =
         Clause.isOfPairs(report.clauseText())
             && report.ruleText() != null
-            && mirrored.computeIfAbsent(report.ruleText(), FormerRules::mirroredClauses).contains(report.clause());
+            && mirrored
+                .computeIfAbsent(report.ruleText(), FormerRules::mirroredClauses)
+                .contains(report.clause());
     return Stream.concat(
         Stream.of(report.trigger()), bothAre ? report.matches().stream() : Stream.empty());
   }

@@ -74,7 +74,9 @@ final class Owed {
             .orElse(Agents.JOINED_AT);
     truth.forEachInCausalOrder(
         event -> {
-          if (event.kind() == EventKind.SEND && event.message() != null && event.message().isPersisted()) {
+          if (event.kind() == EventKind.SEND
+              && event.message() != null
+              && event.message().isPersisted()) {
             persisted.add(event.micros());
           }
         });
