@@ -72,3 +72,8 @@ Weir and Yard ran once each, with seed 1 and under a minute of faults, and both 
 | Yard: 77 false verdicts in stories | The product's: [a removed rule's race](../bugs/clients/removed-race-names-both-events.md) | Fixed |
 
 A first run of Yard, at three times its load and beside a build, was stopped after 11 minutes with no verdict.
+
+Braid passed at one flow a second, with 6,899 reports. At its usual load and on four shared cores it gave no verdict: its reader never reached the feed's end again, so all that it had not read counted as missed.
+That run also had one false link and two second ids. Braid places a start or a stop by its time, and those entities had two within 0.6 ms. For the link, the report has the right start. That is not mended.
+
+Of 7,000 new property cases from ten ranges, one fails, and does so with the weak checks too: seed 11160001000305, which looks like 11160700000414.
