@@ -47,7 +47,7 @@
 | Finds | Verdict |
 |---|---|
 | admin-8, hush-1, hush-3, chore-4, keep-3, vault-2 | As strict. They restart the application, whose old agent is refused, and make the same claims of marks and webhooks |
-| history-1a to -1c, clients-3, upkeep-5 | As strict for certificates. With no basis the change would be refused, and they would pass for nothing. A bearer token may go without one, so it can still meet that bug, which no test shows |
+| history-1a to -1c, clients-3, upkeep-5 | As strict for certificates. With no basis the change would be refused, and they would pass for nothing. A bearer token could go without one, and so could still meet that bug. It now needs one too |
 | libs-5, jolt-4 | As strict, and stricter |
 
 ## Wrong guesses

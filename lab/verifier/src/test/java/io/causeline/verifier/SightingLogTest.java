@@ -31,6 +31,25 @@ class SightingLogTest {
         .containsExactly(stored, stored);
   }
 
+  @Test
+  void norDoesOneOfMoreNodesOrKeyRanges(@TempDir Path dir) throws IOException {
+    Gap stored = gapOf(List.of("east"), List.of(1));
+    try (var log = new SightingLog(dir)) {
+      log.sawNotice(gapOf(List.of("east", "west"), List.of(1)));
+      log.sawNotice(gapOf(List.of("east"), List.of(1, 2)));
+      log.saw(stored);
+    }
+
+    assertThat(Sighting.readAll(dir, new Compactor()))
+        .map(Sighting::gap)
+        .filteredOn(Objects::nonNull)
+        .containsExactly(stored);
+  }
+
+  private static Gap gapOf(List<String> nodes, List<Integer> ranges) {
+    return new Gap("one", List.of("r"), Instant.EPOCH, null, "lost", nodes, null, ranges, List.of());
+  }
+
   private static Gap gap(String id, String reason) {
     return new Gap(id, List.of("r"), Instant.EPOCH, null, reason, null, null, null, List.of());
   }
