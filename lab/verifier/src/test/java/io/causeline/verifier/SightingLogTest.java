@@ -47,7 +47,8 @@ class SightingLogTest {
   }
 
   private static Gap gapOf(List<String> nodes, List<Integer> ranges) {
-    return new Gap("one", List.of("r"), Instant.EPOCH, null, "lost", nodes, null, ranges, List.of());
+    return new Gap(
+        "one", List.of("r"), Instant.EPOCH, null, "lost", nodes, null, ranges, List.of());
   }
 
   private static Gap gap(String id, String reason) {
