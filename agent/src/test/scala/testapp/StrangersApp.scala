@@ -84,13 +84,13 @@ object StrangersApp {
     Hop("journal") { work =>
       val id = PersistenceId.ofUniqueId(Scene.newId("account"))
       val account = EventSourcedBehavior[String, String, String](id, "", (_, event) => Effect.persist(event).thenRun(_ => work.run()), (state, _) => state)
-      system.spawnAnonymous(account.withJournalPluginId("scripted-journal")) ! "book"
+      system.spawnAnonymous(account.withJournalPluginId("pinned-journal")) ! "book"
     },
     Hop("affinity")(system.dispatchers.lookup("affinity").execute(_)),
     Hop("process")(work => Process("echo line").run(ProcessLogger(_ => work.run()))))
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
-    val shared = new Shared(ActorSystem("strangers", Scene.config("")))
+    val shared = new Shared(ActorSystem("strangers", Scene.config("pinned-journal.class = testapp.PinnedJournal")))
     ownPool = shared.withNoPast(new OwnPool(2))
     ownLoop = shared.withNoPast(new OwnPool(1))
     val all = hops(shared.system)
