@@ -5,7 +5,9 @@
 **Cause.** A task's note lasted as long as the task, and any woven call of `run` used it. So a `Runnable` that had once been given to Spring's executor left the thread that later called it.
 For the same reason a task that was given twice in turn, as one that schedules itself again, had an unknown past.
 
-**Fix.** The note is used only with none of the application's code on the stack. The first try stopped looking at the executor's own package, for the sake of threads whose factory wraps their loop, and a helper in that package then passed for the loop. On such threads a task stays a root.
+**Fix.** The note is used only with none of the application's code between the call and the pool's loop.
+The first try took the executor's whole package for that loop, and a helper there passed for it. The second searched the whole stack, and a tester showed that a factory which wraps the pool's threads then made every task a root (own-thread-factory-hides-the-giver).
+The loop is now the executor's own class, or a listed library's pool.
 A note also counts its runs, and the next giver replaces one that has none left. Only the first executor's calls count, so a step that gives one task to two such pools is counted once.
 
 **Tests.** `*-runAgain-*`, which failed without the fix, `*-oneTaskOfTwo*` and the find.

@@ -52,6 +52,9 @@ final class Deeds implements Continuation.Witness {
 
   private boolean wasLastWaitSure;
 
+  /** Whether it has been interrupted, so that it is only running what nothing will cut short. */
+  boolean isFinalizing;
+
   private Waiter waiter = Waiter.ANYBODY;
 
   /** A new fiber has its maker's, since it may end a scope in that one's place. */
@@ -112,7 +115,7 @@ final class Deeds implements Continuation.Witness {
   static void takePart(Deeds part, @Nullable Completion result) {
     Frame frame = Frames.current().top();
     Deeds own = in(frame);
-    if (own == null || result == null || own.wasLastWaitSure || !part.wasInterruptible) {
+    if (own == null || result == null || own.wasLastWaitSure || own.isFinalizing || !part.wasInterruptible) {
       Results.take(result);
       return;
     }

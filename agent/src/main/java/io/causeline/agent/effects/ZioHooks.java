@@ -83,6 +83,7 @@ public final class ZioHooks {
         Completion by = result.causelineHeld() instanceof Completion past ? past : null;
         fiber.cancelledBy = Folds.shorten(Completion.both(by, fiber.cancelledBy), null);
         fiber.isInterrupted = true;
+        fiber.deeds.isFinalizing = true;
       }
       if (Fiber.hasLost()) {
         Results.loseTo(result);

@@ -137,7 +137,7 @@ public final class GivenTask implements Runnable, Callable<Object> {
       return task;
     }
     boolean isBegun = isBegunIn(top, task, note);
-    if (!isBegun && isRunByHand()) {
+    if (!isBegun && isRunByHand(note.executor.get())) {
       return task;
     } else if (note.runs == null && note != SHARED) {
       note.due.decrementAndGet();
@@ -156,9 +156,19 @@ public final class GivenTask implements Runnable, Callable<Object> {
     return isLoops ? task : new GivenTask(task, note, lone, !hasSeveral && !startsAfresh);
   }
 
-  /** A note outlasts its run, so the application may be calling the task again itself. */
-  private static boolean isRunByHand() {
-    return Callers.first(type -> Whose.of(type) == Whose.OWN).isPresent();
+  /**
+   * A note outlasts its run, so the application may be calling the task again itself. Its code
+   * below the pool's loop is no sign of that, since a factory of threads may put it there.
+   */
+  private static boolean isRunByHand(@Nullable Object executor) {
+    return Callers.first(type -> Whose.of(type) == Whose.OWN || isLoopOf(executor, type))
+        .filter(type -> Whose.of(type) == Whose.OWN)
+        .isPresent();
+  }
+
+  private static boolean isLoopOf(@Nullable Object executor, Class<?> code) {
+    return (Whose.of(code) == Whose.UNKNOWN && code.isInstance(executor))
+        || Libraries.hasOwnPools(code.getName());
   }
 
   /** A wrapper that completes the task's future must do so in the same frame. */
