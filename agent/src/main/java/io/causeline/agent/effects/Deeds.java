@@ -115,7 +115,11 @@ final class Deeds implements Continuation.Witness {
   static void takePart(Deeds part, @Nullable Completion result) {
     Frame frame = Frames.current().top();
     Deeds own = in(frame);
-    if (own == null || result == null || own.wasLastWaitSure || own.isFinalizing || !part.wasInterruptible) {
+    if (own == null
+        || result == null
+        || own.wasLastWaitSure
+        || own.isFinalizing
+        || !part.wasInterruptible) {
       Results.take(result);
       return;
     }
