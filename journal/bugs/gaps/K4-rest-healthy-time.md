@@ -26,3 +26,12 @@ It spares a late join, and the gap that stands for a write which the ledger cann
 
 Those gaps of a late pass still reach further behind `checkedThrough` than the audit allows, and so does the gap of a node that returns with an old plan. They put nothing new in doubt.
 Dropping them would drop the suspects. Adding the suspects to the older gap would make one gap hold thousands, and a gap is read whole.
+
+Seed 11 of `PassedTimeTest` has 40 or more such gaps. Many show a suspect, some only list a key, and four are for a rule's end. Two attempts failed:
+
+| Attempt | Result |
+|---|---|
+| A late pass's doubt beside a loss no longer counts as news | The test still failed |
+| A late pass states nothing for a trigger that was settled by the time that is covered | 20 such gaps were left. We did not trace which pass states them |
+
+Neither changed a finding in 300 random cases with lost machines, so that test does not show what they would cost. A trigger that a late pass cannot decide needs a gap of its own, once its old one is called checked. Neither was kept.

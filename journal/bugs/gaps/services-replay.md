@@ -18,6 +18,6 @@ A name that comes late does not show that nobody had it before. So such a trigge
 
 **What is left** is the find's own case, whose flow passes Kafka. Docks that never ran, and docks that ran with no agent and whose successor reads the topic from its start, give the same records. Only the first is a violation.
 
-**Cost.** Under a misspelt rule a monitor keeps up to 20,000 triggers of a clause, and looks at each every 5 s. The others stay suspects.
+**Cost.** Under a misspelt rule a monitor keeps up to 20,000 triggers of a clause, and looks at each every 5 s. The others stay suspects, and so do those of a hot key, whose later events they would hold back.
 
 **Tests.** `UnknownNamesTest.aSuspectBecomesAReportIfTheNameComesWithinAnHour` and `itStaysASuspectIfItsFlowHasACrossing`, and the find late-name-makes-false-reports. `lab/finds/run services-replay` passed with the first fix, and is marked `open` again. That script demanded no gap at all, which no fix can meet. It now demands a report for every violation, and allows only this gap.

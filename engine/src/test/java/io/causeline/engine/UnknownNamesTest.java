@@ -124,6 +124,26 @@ class UnknownNamesTest {
   }
 
   @Test
+  void aHotKeyKeepsNoTriggerForItsName() throws RuleException {
+    Scene scene =
+        scene("must be preceded by any sends Typo(shipment: s) or any sends Ack(shipment: s)");
+    scene.pass(ofSeconds(3));
+    scene.east.start("Dock", 7).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(5));
+    Scene.Entity busy = scene.west.start("Payment", 7);
+    for (int ack = 0; ack < 1_000; ack++) {
+      busy.wakes().sends(new Ack(7));
+    }
+    scene.pass(ofSeconds(10));
+
+    scene.engine.unknownNames(Map.of());
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.suspects()).hasSize(1);
+  }
+
+  @Test
   void anotherAlternativeStillDecides() throws RuleException {
     Scene scene =
         scene("must be preceded by any sends Typo(shipment: s) or any sends Ack(shipment: s)");

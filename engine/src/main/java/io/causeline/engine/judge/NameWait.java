@@ -50,7 +50,8 @@ final class NameWait {
       until = frontier + KEPT_MICROS;
       row.notes.put(row.id(row.cellOf(use)), code(row, check, use), until);
     }
-    return frontier < until ? frontier + LOOK_EVERY : TriggerLifecycle.DONE;
+    // It holds its key's later events back, and a hot key would fill up with them.
+    return frontier < until && row.useCount < limits.busyKeyEvents ? frontier + LOOK_EVERY : TriggerLifecycle.DONE;
   }
 
   private static long code(Row row, Check check, int use) {
