@@ -51,7 +51,9 @@ final class NameWait {
       row.notes.put(row.id(row.cellOf(use)), code(row, check, use), until);
     }
     // It holds its key's later events back, and a hot key would fill up with them.
-    return frontier < until && row.useCount < limits.busyKeyEvents ? frontier + LOOK_EVERY : TriggerLifecycle.DONE;
+    return frontier < until && row.useCount < limits.busyKeyEvents
+        ? frontier + LOOK_EVERY
+        : TriggerLifecycle.DONE;
   }
 
   private static long code(Row row, Check check, int use) {
