@@ -30,7 +30,7 @@ Only a trigger of the rule's first 10 minutes is spared, since no end can have b
 
 ## The wait (rules-11b-wait)
 
-An end expired by age even while ends were few. Now a partition keeps the last 8,192 that have expired, in its checkpoints too, so a trigger after one is unchecked in 2 s. They do not mark a second start, which would take verdicts from keys that are used again. That costs up to 64 KB in a whole checkpoint. `aTriggerAfterAForgottenEndHasItsGapAtOnce` was expected to fail, and passes.
+An end expired by age even while ends were few. Now a partition keeps the last 8,192 that have expired, in its checkpoints too, so a trigger after one is unchecked in 2 s. They do not mark a second start, which would take verdicts from keys that are used again. That costs up to 64 KB in a whole checkpoint, and by estimate 128 KB of heap a partition, which no budget counts. `aTriggerAfterAForgottenEndHasItsGapAtOnce` was expected to fail, and passes.
 
 **What is left (end-before-the-rule).** A trigger after an end that is older than those, or than the rule, has the same records as one of a flow that is older than its rule, so both get the same answer. No violation of either is settled while it waits, and it counts as open, not as held.
 
