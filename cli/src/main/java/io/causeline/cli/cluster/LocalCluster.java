@@ -1,5 +1,6 @@
 package io.causeline.cli.cluster;
 
+import io.causeline.cli.terminal.Text;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
@@ -223,14 +224,16 @@ public final class LocalCluster {
             .map(it -> Clients.apiAddress(it.address()))
             .toList();
     Map<String, String> reasons = client.whyNotReady(running, ASKS_WHY_AFTER);
+    String why =
+        "not every monitor is ready; see: causeline status --dir "
+            + dir
+            + reasons.entrySet().stream()
+                .map(it -> "\n  " + it.getKey() + ": " + it.getValue())
+                .collect(Collectors.joining());
     if (patience.isOver(reasons.values(), System.nanoTime())) {
-      throw Refusal.unavailable(
-          "not every monitor is ready; see: causeline status --dir "
-              + dir
-              + reasons.entrySet().stream()
-                  .map(it -> "\n  " + it.getKey() + ": " + it.getValue())
-                  .collect(Collectors.joining()));
+      throw Refusal.unavailable(why);
     }
+    System.err.println(Text.safeLines("Still waiting, since " + why));
   }
 
   /** A monitor that was removed is started, so that it can be added again, but is never ready. */
