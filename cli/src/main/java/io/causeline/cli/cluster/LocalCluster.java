@@ -1,9 +1,9 @@
 package io.causeline.cli.cluster;
 
-import io.causeline.cli.terminal.Text;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
+import io.causeline.cli.terminal.Text;
 import io.causeline.monitor.Monitor;
 import io.causeline.monitor.net.MonitorAddress;
 import io.causeline.report.Json;
