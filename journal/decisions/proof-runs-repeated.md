@@ -77,7 +77,7 @@ The deploy did not finish, so the container's death was not tested again. There 
 The monitor that served it used under 0.4 of a core for that. In the worst minute the hundred machines were also sending their logs to the reader's machine, but one gap came after 11 s before that.
 By their own stamps, 64% of the reports were acknowledged within 10 s. We did not check the gaps' stamps.
 
-It also counted 457 false links. The five that it printed are dead letters on a node that had downed itself. The lab logs those through an actor, which we think had stopped by then. That is not confirmed.
+It also counted 457 false links. The five that it printed are dead letters on a node that had downed itself. The lab logs those through an actor, which we think had stopped by then. [A later run](a-hundred-jvms-again.md#the-false-links) bore that out.
 
 In the last flood the archive's thread took 0.6 to 0.8 of a core on each monitor, three quarters of it to read postings. That is the next limit.
 

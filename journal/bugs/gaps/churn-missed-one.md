@@ -35,3 +35,14 @@ It loses up to three machines for good, under faults that overlap with no limit,
 Two of its first 21 seeds had a "silent miss, ahead of the ledger", and both were the oracle's. A match had a stored gap, and was broken only while the ledger stalled. The oracle then looked only at the overdue gap. It now also takes a stored gap that stands.
 
 With the fix, one more run of the script on four crowded cores missed none of 592 violations, and left 21% without a report.
+
+## Seven more runs
+
+They had machines' deaths and seeds 1 to 7, on four shared cores, and a failing run would have kept its folder. **None of 4,093 violations was missed,** and nothing was false or late.
+
+| Runs | Triggers under a gap | Violations with no report |
+|---|---|---|
+| Four of the script as it is, at 1baca5574 | 16 to 59% | 21 to 25% |
+| Three without `--old-acks`, on the tree that became a44062d02 | 11 to 12% | 12 to 15% |
+
+A lost machine puts the open matches of the two long rules under its gap, so we did not get that share lower. The miss did not come back, and its cause is still not proved.
