@@ -69,7 +69,7 @@ It takes members that stop while mail still pours in. Run 4 had that, and all it
 
 | How many | What the log lacked | Where |
 |---|---|---|
-| 181 | The dead letter of a `Capture` or a `DockRelease` | Five members, each within 4 s of learning that it was down |
+| 181 | A dead letter: 78 of `DockRelease`, 69 of `Capture`, 18 of `Debit` and 16 of `Debited` | Five members, each within 4 s of learning that it was down |
 | 1 | The link from a truck's stop to the dead letter of its `DockRelease` | One of those. The log had both events, 5 ms apart, and had no way to link them |
 
 [Both are the lab's](../bugs/tests/lab-lost-its-listener.md). Run 5's chains have 754 dead letters and 18 `found-gone` links, and none is false. We did not check that any of those 18 is of the second kind.
