@@ -17,7 +17,7 @@ sys.dont_write_bytecode = True
 from harness.script import CONTROL, give_up, instant, say, wait_for
 from harness.setups.overload import CORES, LoadedCluster
 
-NODES, GAPS = 45, int(os.environ.get("GAPS", "1200"))
+NODES, GAPS = 60, int(os.environ.get("GAPS", "1100"))
 NAME = "dock-releases-follow-their-payment-" * int(os.environ.get("WORDS", "6"))
 RULES = "".join(
     f"rule {NAME}{n} {{\n  when Dock sends DockRelease(shipment: s) where s == {-1 - n}\n"
@@ -28,7 +28,7 @@ RULES = "".join(
 with LoadedCluster(2, size=3, heap="256m") as c:
     c.own = CORES
     c.up()
-    sim = c.sim(f"--nodes {NODES} --rate 200 --seconds 400 --bug-rate 0", RULES, heap="1g")
+    sim = c.sim(f"--nodes {NODES} --rate 200 --seconds 400 --bug-rate 0", RULES, heap="3g")
     wait_for(lambda: c.connected() >= NODES, 60) or give_up(f"no nodes: {c.achieved()}")
     end = time.time() + 200
 
@@ -37,7 +37,7 @@ with LoadedCluster(2, size=3, heap="256m") as c:
             for on in (False, True):
                 wish = {"scope": "node", "name": f"sim-{node}", "on": on}
                 wait_for(lambda: c.call(node % 3, "switches", wish, 15)[0] == 200, 30)
-                time.sleep(0.5)
+                time.sleep(1.2)
 
     threads = [threading.Thread(target=switch, args=(it,), daemon=True) for it in range(NODES)]
     for thread in threads:
