@@ -142,10 +142,11 @@ final class Monitors {
 
   private EngineConfig config(long tickMicros) {
     var config = new EngineConfig(twists.contains(Twist.EXPIRED_IDS) ? 1 << 10 : 64 << 20);
-    // A real log keeps what late checking needs, as far as it has room.
-    config.logKeeps = slice -> true;
-    config.allLogsReach = slice -> true;
     config.slicesAhead = 1 + dice.below(4);
+    // A real log keeps what late checking needs only as far as it has room.
+    boolean logsHaveRoom = config.slicesAhead % 2 == 0;
+    config.logKeeps = slice -> logsHaveRoom;
+    config.allLogsReach = slice -> logsHaveRoom;
     config.witnessesWorthAsking = config.slicesAhead % 2 == 0 ? 1 : config.witnessesWorthAsking;
     config.missesTolerated = config.slicesAhead > 1 ? 0 : config.missesTolerated;
     config.stepCountsInVain = config.slicesAhead > 2 ? 0 : config.stepCountsInVain;
