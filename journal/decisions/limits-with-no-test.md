@@ -14,7 +14,7 @@ These are the rest. Nobody has tried to fix those that are open, so none is know
 | noted-55, noted-57, noted-59, noted-73, noted-74 | Open. They need a faster system, and [Performance](../../docs/performance.md) has their figures |
 | noted-60, noted-63 to noted-66, noted-68, noted-70, noted-71 | Open. Each is a gap where the monitors lack the evidence, and the manual describes it in its place |
 | noted-48 | No bug. With two cores for each JVM, [the cluster stayed up](proof-runs.md#a-hundred-pekko-jvms-at-debb4629) with the agent and without |
-| noted-52, noted-61, noted-62, noted-67, noted-69, noted-72, and what remains of K10, stress-1, core-3, record-4, public-7, load-4, K20 and apps-7 | Open, and [listed](../../docs/known-issues.md#issues-with-no-test). They were not run again, so later fixes may have changed them |
+| noted-52, noted-61, noted-62, noted-67, noted-69, noted-72, and what remains of K10, stress-1, core-3, record-4, public-7, load-4, K20 and apps-7 | Open, and [listed](../../docs/known-issues.md). They were not run again, so later fixes may have changed them |
 
 ## The tests that they have now
 

@@ -42,3 +42,7 @@ But during the burst they judged 11% of their best rate, where 80% is asked. By 
 Its last 80 s went to partitions that moved off the slowest monitor once the others were done, and were replayed.
 
 That run took 12 minutes. `burst` and `triple-burst` were not run.
+
+## Other faults that were the crowded cores'
+
+shift-3 (five successors with no votes), turn-2 and fleet-paused had failed beside other work. On eight cores of their own each passed once. fleet-paused had no trigger under a gap, where it had 30%, so it now demands under 1%.
