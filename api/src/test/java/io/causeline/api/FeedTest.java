@@ -239,11 +239,14 @@ class FeedTest {
       monitor.store(List.of(), open);
       long place = get(server, "changes").get("next").asLong();
       monitor.store(List.of(), open.endingAt(Samples.START.plusSeconds(9)));
+      long sawItClosed = get(server, "changes?after=" + place).get("next").asLong();
       monitor
           .ledger()
           .submit(new Findings(List.of(), List.of(), List.of(id), Map.of(), Map.of()))
           .join();
 
+      assertThat(get(server, "changes?after=" + sawItClosed).get("changes").findValuesAsText("id"))
+          .containsExactly(id);
       for (String path : List.of("changes?", "changes?waitMs=1&", "gaps?", "gaps?brief=true&")) {
         JsonNode changes = get(server, path + "after=" + place).get("changes");
         assertThat(changes.findValuesAsText("id")).as(path).containsExactly(id);

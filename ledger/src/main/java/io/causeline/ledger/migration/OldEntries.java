@@ -174,6 +174,10 @@ public final class OldEntries {
     return entryFormat >= 14 ? entryFormat : 0;
   }
 
+  public static boolean givesAWithdrawalItsOwnPosition(int entryFormat) {
+    return entryFormat >= 15;
+  }
+
   /** Whether what a removed webhook has missed stays in the total. */
   public static boolean countsRemovedWebhooks(int entryFormat) {
     return entryFormat >= 15;

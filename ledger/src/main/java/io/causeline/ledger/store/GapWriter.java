@@ -153,7 +153,8 @@ public final class GapWriter {
     }
     if (OldEntries.keepsEndsOfWithdrawnGaps(head.entryFormat)) {
       remove(id, old);
-      WithdrawnGaps.keep(old, writing);
+      boolean isNews = OldEntries.givesAWithdrawalItsOwnPosition(head.entryFormat);
+      WithdrawnGaps.keep(old.gap(), isNews ? ++head.sequence : old.sequence(), writing);
     } else if (head.cursors.keySet().stream()
         .noneMatch(
             it ->

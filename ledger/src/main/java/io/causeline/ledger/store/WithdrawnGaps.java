@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps the end of each withdrawn gap in the feed, for readers who last saw it open. It covers no
+ * Keeps the end of each withdrawn gap in the feed, for readers who have seen it. It covers no
  * time there, and no list or total has it.
  */
 final class WithdrawnGaps {
@@ -19,10 +19,9 @@ final class WithdrawnGaps {
 
   private WithdrawnGaps() {}
 
-  static void keep(StoredGap closed, Database.Writing writing) {
-    Gap gap = closed.gap();
+  static void keep(Gap gap, long position, Database.Writing writing) {
     writing.put(
-        Layout.WITHDRAWN_GAPS + Layout.sortable(closed.sequence()), gap.endingAt(gap.from()));
+        Layout.WITHDRAWN_GAPS + Layout.sortable(position), gap.endingAt(gap.from()));
     List<String> all = writing.keysUnder(Layout.WITHDRAWN_GAPS).stream().sorted().toList();
     all.subList(0, Math.max(0, all.size() - KEPT))
         .forEach(oldest -> writing.delete(Layout.WITHDRAWN_GAPS + oldest));
