@@ -39,3 +39,18 @@ Each had 59572c8e0, the promises and the known bugs, for under an hour. They sho
 - Caffeine's async cache with expiry, Failsafe's `getAsync` and Kotlin's `asDeferred` look at a future that is done, which hides a race. The contract allows a library's looks.
 - False reports where the contract is silent: a bounded queue's `offer` that had to have room, `isQuiescent`, Guava's `Service.awaitRunning`, and `FlowMonitor.state`.
 - ZIO's `forkIn` a long-lived scope kept 269 bytes a fiber with no agent, and 1,412 with it.
+
+## Two testers of the fixes
+
+Each then had about 45 minutes to break what had just been mended. They found 14 bugs, and **11 were regressions of those fixes:** nine in the agent, and two in the monitors. Nearly each was the mirror case of a fix, where mending a hidden race gave a false report.
+
+Direct calls under `unmonitored calls`, upgrades to format 15, long mailboxes across a restart, pipes, asks, and Reactor's and RxJava's joins held. They only read the changes to histories, gone nodes' holes, owed steps, rounds of questions, hot partitions and closed archives.
+
+Their leads:
+
+- Beside a namesake in another JVM that steps all along, a mailbox of 75 s leaves every trigger of a window of steps unchecked.
+- In a starved run with unequal logs, about 110 gaps said that records did not arrive, though the largest log had room. There was no control.
+- `EndedHistories` keeps up to 8 MB of expired ends outside the heap's budget, by an estimate.
+- An ignored `cancel` or `complete` of Failsafe's future now hides a race. A joiner follows only the last of two cancellers.
+- Wrong on 0.8.0 too: Netty's `sync()`, Tomcat's `awaitTermination`, `scala.sys.process`'s pipes, and `GlobalEventExecutor`.
+- `TryAnswers` reads a class file on the application's thread.

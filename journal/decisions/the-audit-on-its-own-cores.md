@@ -12,9 +12,9 @@ Each scenario ran with the default seed on eight cores that were its own. The ot
 |---|---|
 | `all-killed`, `no-majority`, `monitors-day` | New keys must be checked from 10 s after the monitors are started. Gaps went on for 2.6, 0.2 and 1.8 s more |
 | `node-killed` | A lost machine leaves 0.2% of the other triggers unchecked, where 0.1% is allowed. This is lost-machine-leaves-a-quarter |
-| `tenfold-burst` | See below |
+| The three bursts | See below |
 
-`healthy` failed at first by the audit's own fault. It sends edits to all five monitors at once, and did not know the 409 that the manual has allowed since 0.8.0. It now allows one only beside another edit, and demands that it has no effect.
+`healthy` failed at first by the audit's own fault. It sends edits to all five monitors at once, and did not know the 409 that the manual has allowed since 0.8.0. My first mend excused too much, and my guess that all five had overlapped another edit was wrong: [four were the recorder's own old basis](restored-tests-checked.md). It now allows a 409 only where another edit could have overtaken it, and passes.
 
 ## A start takes too long
 
@@ -35,13 +35,16 @@ These are three restarts each of five idle monitors on eight cores, taken in tur
 None gains the 2 to 3 s that are lacking, and none was made the default. The low thresholds cost a fifth of a start, which I had not known when they were chosen for the steady load. [An archive cannot be shipped](warm-starts.md).
 Without bytecode verification one start took an eighth less, which is not worth that safeguard.
 
-## The tenfold burst on one core
+## The bursts on one core
 
-Five monitors share one core there, with a capacity of 123,000 messages a second, and get ten times that for 30 s. All 1,974 violations were reported, and none had neither report nor gap for 10 s.
+In `tenfold-burst` five monitors share one core, with a capacity of 123,000 messages a second, and get ten times that for 30 s. All 1,974 violations were reported, and none had neither report nor gap for 10 s.
 But during the burst they judged 11% of their best rate, where 80% is asked. By my reading, taking in three copies of each batch fills the core; there was no profile. The backlog drained at about second 540, where 400 is allowed.
 Its last 80 s went to partitions that moved off the slowest monitor once the others were done, and were replayed.
 
-That run took 12 minutes. `burst` and `triple-burst` were not run.
+That run took 12 minutes. `burst` and `triple-burst` were given its capacity, and ran on a later build. They judged 60% and 67% of their best rate during the burst, drained late, and reported every violation.
+In `triple-burst` two reports came after 10.7 and 11.0 s, with no gap that `verify` accepts. Both settled in the burst's second second. That was not traced, and `verify` had just been made stricter about late reports.
+
+[The two fixes that were built for the pace in a burst](../bugs/overload/burst-goodput.md#towards-80-of-the-capacity) are in these runs.
 
 ## Other faults that were the crowded cores'
 
