@@ -4,14 +4,13 @@ import io.causeline.ledger.Codec;
 import io.causeline.ledger.StoredFindings.Change;
 import io.causeline.ledger.disk.Database;
 import io.causeline.ledger.layout.Layout;
-import io.causeline.ledger.layout.Layout.StoredGap;
 import io.causeline.report.Gap;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps the end of each withdrawn gap in the feed, for readers who have seen it. It covers no
- * time there, and no list or total has it.
+ * Keeps the end of each withdrawn gap in the feed, for readers who have seen it. It covers no time
+ * there, and no list or total has it.
  */
 final class WithdrawnGaps {
   /** A rule has one such gap for each name, and for each edit while the name is unknown. */
@@ -20,8 +19,7 @@ final class WithdrawnGaps {
   private WithdrawnGaps() {}
 
   static void keep(Gap gap, long position, Database.Writing writing) {
-    writing.put(
-        Layout.WITHDRAWN_GAPS + Layout.sortable(position), gap.endingAt(gap.from()));
+    writing.put(Layout.WITHDRAWN_GAPS + Layout.sortable(position), gap.endingAt(gap.from()));
     List<String> all = writing.keysUnder(Layout.WITHDRAWN_GAPS).stream().sorted().toList();
     all.subList(0, Math.max(0, all.size() - KEPT))
         .forEach(oldest -> writing.delete(Layout.WITHDRAWN_GAPS + oldest));
