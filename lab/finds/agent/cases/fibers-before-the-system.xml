@@ -1,0 +1,1 @@
+quick-reply-hides-a-forgotten-join.xml
