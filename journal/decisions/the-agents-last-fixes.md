@@ -15,7 +15,7 @@ Most came from two changes: [a frame of its own for a task on a library's pool](
 | Queued task | 185 (182 to 187) | 200 (194 to 250) | 103, 109 |
 | Reactor's `flatMap` | 170 (169 to 187) | 230 (179 to 234) | 133, 133 |
 
-Allocation is the same in all. A message shows no change. `flatMap` may have become dearer, since it has two more hooks, but that run was not repeated. Tasks on libraries' pools, fibers and the application's start were not timed.
+Allocation is the same in all. A message shows no change. **`flatMap` is dearer:** a second pair of runs gave 196 (196 to 222) and 271 (197 to 276). The best runs are alike, so the two new hooks, for a gate's flag and a subscriber's function, may only upset the compiler's inlining. That was not traced. Tasks on libraries' pools, fibers and the application's start were not timed.
 
 ## Verdicts that became unknown
 
