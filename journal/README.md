@@ -14,6 +14,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A long chain opens as a list (page-49)](decisions/a-chain-as-a-list.md)
 - [A full log drops its oldest time](decisions/a-full-log-drops.md)
+- [Are the links among a hundred JVMs all true?](decisions/a-hundred-jvms-again.md)
 - [A root's queued tasks wait in a line](decisions/a-line-for-queued-tasks.md)
 - [A newcomer's trial of the short manual](decisions/a-newcomers-trial.md)
 - [A queue in place of skips](decisions/a-queue-in-place-of-skips.md)
@@ -179,6 +180,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Reports use spare time](decisions/report-floods.md)
 - [Reports that explain themselves](decisions/reports-that-explain.md)
 - [A restart of all five](decisions/restart-of-all.md)
+- [Checking the changed tests against planted faults](decisions/restored-tests-checked.md)
+- [Restoring the tests that asked for less](decisions/restoring-the-tests.md)
 - [The roll call: nothing goes unrecorded in silence](decisions/roll-call.md)
 - [The hardware's limit for one message](decisions/roofline.md)
 - [A backlog takes all the room that there is before it is dropped](decisions/room-for-a-backlog.md)
@@ -215,12 +218,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
 - [Testing that an edit changes no alert](decisions/test-of-harmless-edits.md)
+- [Three testers of the fixes since 0.8.0](decisions/testers-after-the-first-fixes.md)
 - [What five testers tried, and what they left](decisions/testers-of-0.8.0.md)
 - [Testing the agent's kinds of bug](decisions/tests-of-the-agents-kinds.md)
 - [Which test broke a rule](decisions/tests-under-the-gate.md)
+- [The agent's last fixes: what they cost, what they gave up, and what ran](decisions/the-agents-last-fixes.md)
 - [The packages of the recorder and the agent](decisions/the-agents-packages.md)
 - [What became of the agent's recorded limits](decisions/the-agents-recorded-limits.md)
 - [Where the agent's time goes](decisions/the-agents-time.md)
+- [The audit on cores of its own](decisions/the-audit-on-its-own-cores.md)
 - [The tenfold burst and the disk](decisions/the-burst-and-the-disk.md)
 - [The tenfold burst on machines with disks of their own](decisions/the-burst-on-ten-machines.md)
 - [The framework's own traffic runs past the hooks](decisions/the-frameworks-own-traffic.md)
@@ -301,6 +307,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [attic-4: a wildcard does not find actors gone whose parent has ended](bugs/actors/attic-4-wildcard-and-gone-parent.md)
 - [attic-5: a hook misses the copies of its method](bugs/actors/attic-5-hooks-on-inlined-methods.md)
 - [What a persistent actor sent as it started did not follow its earlier incarnation (admitted-11)](bugs/actors/before-the-persistence-id.md)
+- [An actor with no handler gave all rules a gap (behavior-with-no-handler)](bugs/actors/behavior-with-no-handler.md)
 - [brogue-1: entity factory is a root](bugs/actors/brogue-1-entity-factory-is-a-root.md)
 - [brogue-2: grown routee under through](bugs/actors/brogue-2-grown-routee-under-through.md)
 - [builder-actor-misnamed, builder-entity-unrecorded: an actor of Java's builder alone had no author](bugs/actors/builder-actor-misnamed.md)
@@ -393,6 +400,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
 - [method-reference-gives-the-callers-kind: a set-up that was a method reference gave the kind of the class that named it](bugs/agent/method-reference-gives-the-callers-kind.md)
 - [named-reply-has-no-line: a named send had no line if its message's function sent something](bugs/agent/named-reply-has-no-line.md)
+- [Past 64 lines, a send had none (no-line-past-64)](bugs/agent/no-line-past-64.md)
 - [noted-33: `agent-check` passed a node whose settings it had not read](bugs/agent/noted-33-agent-check-and-settings.md)
 - [noted-36: an exit waits for up to 4 s while no monitor answers](bugs/agent/noted-36-the-exit-waits.md)
 - [A stack overflow in the middle of a record stops the ring for good (noted-47)](bugs/agent/noted-47-stack-overflow-stops-the-ring.md)
@@ -433,6 +441,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A webhook's loss went uncounted if the leader changed](bugs/alerts/deleted-while-set-aside.md)
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
 - [edge-7 (rest): a monitor that caught up repeated a page](bugs/alerts/edge-7-catching-up-repeats-a-page.md)
+- [`webhook_given_up_total` fell at a restart](bugs/alerts/given-up-total-falls.md)
 - [`groups reopen` forgets that another bug was resolved (hush-2)](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md)
 - [A group stays `resolved` if the report of its bug's return is deleted at once (hush-4)](bugs/alerts/hush-4-deleted-return.md)
 - [Renaming a set ends its mutes (hush-5)](bugs/alerts/hush-5-renamed-set.md)
@@ -475,6 +484,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A search for a key's gaps missed other spellings of it](bugs/clients/gaps-by-key-as-typed.md)
 - [An empty filter was dropped (late-3)](bugs/clients/late-3-empty-filter.md)
 - [link-with-a-token-logs-out: a link with a wrong token locked a browser out of the page](bugs/clients/link-with-a-token-logs-out.md)
+- [`reports --follow` printed one key's gap as a gap of the whole rule](bugs/clients/notice-reads-as-a-whole-gap.md)
 - [Deleted reports came back](bugs/clients/operator-10-deleted-reports-return.md)
 - [page-1 to page-11: what the page got wrong](bugs/clients/page-1-what-the-page-got-wrong.md)
 - [page-12 to page-19: green that was not earned, and explanations that misled](bugs/clients/page-12-coverage-and-explanations.md)
@@ -518,7 +528,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [page-64: dates, long ids and backticks](bugs/clients/page-64.md)
 - [page-and-command-name-other-parts: the page and the command gave one incident two ids](bugs/clients/page-and-command-name-other-parts.md)
 - [The page contradicted its chains (page-45, -46, -48, -51 to -53, user-7)](bugs/clients/page-contradicts-its-chains.md)
+- [A story called both events of a removed rule's race its triggers (removed-race-names-both-events)](bugs/clients/removed-race-names-both-events.md)
 - [repeated-add-brings-back-a-webhook: a command's own repeat brought back a removed webhook](bugs/clients/repeated-add-brings-back-a-webhook.md)
+- [After a start, every stored gap counted as fresh (restart-makes-old-gaps-fresh)](bugs/clients/restart-makes-old-gaps-fresh.md)
 - [retention-undoes-a-later-limit: a slow `retention` put back a limit that deletes reports](bugs/clients/retention-undoes-a-later-limit.md)
 - [tell-7b, history-1d and connectors-17b: what three fixes left, and two doubts that were none](bugs/clients/rows-that-stay-open.md)
 - [rules-test-skips-capitals: `rules test FOLDER` skipped `b.TESTS` in silence](bugs/clients/rules-test-skips-capitals.md)
@@ -529,6 +541,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [tell-8: followers of a monitor that was given a vote skipped reports](bugs/clients/tell-8-feed-skips-at-a-new-vote.md)
 - [web-ignores-the-basis: `web --oidc` dropped its caller's basis](bugs/clients/web-ignores-the-basis.md)
 - [web-is-ready-with-no-monitor: `web` answered `HEAD ready` with 200 while every monitor was down](bugs/clients/web-is-ready-with-no-monitor.md)
+- [A withdrawal changed what a position of the feed held (withdrawal-rewrites-a-position)](bugs/clients/withdrawal-rewrites-a-position.md)
 
 ### Clocks
 
@@ -584,6 +597,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Edges of pools, publishers, timers and task scopes](bugs/futures/edges-of-pools-and-scopes.md)
 - [`applyToEither` could follow the future that lost](bugs/futures/either-passed-over.md)
 - [A failed try to complete a future ordered nothing (failed-try-is-no-look)](bugs/futures/failed-try-is-no-look.md)
+- [More failed tries ordered nothing (failed-try-is-no-wait)](bugs/futures/failed-try-is-no-wait.md)
 - [Reading a fork-join task's failure with `getException` was no wait](bugs/futures/get-exception.md)
 - [gone-4: another future's result was taken for the piped one](bugs/futures/gone-4-the-wrong-future-was-piped.md)
 - [gone-6: two runs of one task swapped their givers](bugs/futures/gone-6-one-task-two-givers.md)
@@ -597,6 +611,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Under `through`, a periodic run did not follow the run before the last (admitted-9)](bugs/futures/periodic-runs-under-through.md)
 - [A future that was polled until it was done ordered nothing (polled-future)](bugs/futures/polled-future.md)
 - [public-3: the runs of one periodic task counted as concurrent](bugs/futures/public-3-periodic-runs.md)
+- [A quick reply to `context.ask` hid a forgotten wait (quick-reply-hides-a-forgotten-wait)](bugs/futures/quick-reply-hides-a-forgotten-wait.md)
 - [A reply that came early did not cause a route's body (quick-reply-is-no-cause-in-a-route)](bugs/futures/quick-reply-is-no-cause-in-a-route.md)
 - [retry-2: a message is received twice if its handler misses in a Guava cache and then stashes it](bugs/futures/retry-2-cache-miss-before-a-stash.md)
 - [retry-4: the combiner of Guava's `whenAllComplete` does not follow a future that was complete already](bugs/futures/retry-4-when-all-complete.md)
@@ -625,6 +640,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A JVM that never reached the monitors left no gap](bugs/gaps/admitted-32-run-that-never-joined.md)
 - [A story has no loss for time in which a JVM ran unheard (api-6)](bugs/gaps/api-6-story-hides-unheard-time.md)
 - [A chain called a Kafka write lost that was 9 ms old (seed-7160200001662)](bugs/gaps/archive-answer-hides-a-recent-write.md)
+- [A key's searches took so many rounds that `checkedThrough` stood still](bugs/gaps/archive-rounds.md)
 - [Two passes each left a suspect to the other (G3)](bugs/gaps/both-passes-leave-a-suspect-out.md)
 - [A wrongly ended member gets a new gap every 2 s (census-5)](bugs/gaps/census-5-ended-member-floods-gaps.md)
 - [After a takeover, triggers beside a lost node were called checked (chaos-1)](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md)
@@ -643,9 +659,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
 - [Counts were short after an edit, and did not say so](bugs/gaps/counts-short-after-edit-behind.md)
 - [Coverage said that no trigger was left after a skip](bugs/gaps/coverage-says-none-left-after-skip.md)
+- [After a takeover, a hot key's report gained no later match](bugs/gaps/crowd-at-a-takeover.md)
 - [A rule that is edited during a backlog keeps a gap (G6; open)](bugs/gaps/edit-in-a-backlog.md)
 - [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
+- [Fibers that run before the actor system give a gap (fibers-before-the-system)](bugs/gaps/fibers-before-the-system.md)
 - [fleet-reopened: a match that a late pass had opened could lose its only gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md)
+- [Two rules that say the same can leave different triggers unchecked (forms-doubt-unequally, open)](bugs/gaps/forms-doubt-unequally.md)
 - [A full index dropped a slow partition's time while another kept up](bugs/gaps/full-index-beside-a-quick-partition.md)
 - [Correct flows through a JVM that was wrongly declared gone were reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
 - [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
@@ -653,13 +672,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A slice that was given up for a question left a gap with the wrong reason](bugs/gaps/given-up-slice-in-a-search.md)
 - [Old records that a late pass could not read put healthy time in doubt](bugs/gaps/gone-and-unread.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
-- [A trigger that follows an early read lay outside its history (open in part)](bugs/gaps/history-begins-after-its-read.md)
+- [A trigger that follows an early read lay outside its history](bugs/gaps/history-begins-after-its-read.md)
 - [A node that joined during a backlog kept a gap for good (G6)](bugs/gaps/join-in-a-backlog-keeps-a-gap.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
 - [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
 - [keep-5: a full disk or a damaged note hides a run that never joined](bugs/gaps/keep-5-lost-note-hides-a-run.md)
 - [kept-3: a race with a JVM that ran only in an outage was missed](bugs/gaps/kept-3-race-beside-an-outage.md)
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
+- [One stashed command made every later kill hide orders](bugs/gaps/killed-stash.md)
 - [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
 - [left-too-high: an incident's count exceeded the rules' own](bugs/gaps/left-too-high.md)
 - [The witness ended a node before its successor could ship the records](bugs/gaps/libs-1-witness-ends-too-early.md)
@@ -687,13 +707,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An incident counted the triggers that another had left](bugs/gaps/page-50.md)
 - [A suspect was listed twice](bugs/gaps/page-53.md)
 - [Triggers stayed unchecked after a paused node had returned](bugs/gaps/paused-node-stays-unchecked.md)
+- [A proved violation became a suspect while its chain waited](bugs/gaps/proof-lost-while-a-chain-waits.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [For one entry of the ledger, a violation read as checked and held](bugs/gaps/reopened-match-for-one-entry.md)
 - [A match that late checking had opened was in no later gap (ordeal-2, second-loss's rest)](bugs/gaps/second-loss-rest.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [seed-166010000833: a race's suspect was replaced by one with guessed values](bugs/gaps/seed-166010000833-suspect-replaced.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
-- [Deadlines that pass before a service has ever run have only a gap (open)](bugs/gaps/services-replay.md)
+- [Deadlines that pass before a service has ever run have only suspects (open beyond a crossing)](bugs/gaps/services-replay.md)
 - [shed-1: suspects on a hot key, for one window after a JVM's start](bugs/gaps/shed-1-hot-key-near-a-start.md)
 - [A JVM that exits after a freeze ends too early (skew-7)](bugs/gaps/skew-7-exit-after-a-freeze.md)
 - [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
@@ -709,6 +730,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Retention deleted a new gap at once](bugs/gaps/upkeep-4-gap-expires-unseen.md)
 - [A JVM that joins as a new node (verdicts-2, verdicts-10)](bugs/gaps/verdicts-2-restarted-agent-process.md)
 - [Records that did arrive were never checked (verdicts-8, verdicts-9)](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md)
+- [The waits for a slow handler and for a dead node add up (seed-160178000385, open)](bugs/gaps/waits-add-up.md)
 - [One node's taint made the witness end the JVMs of another with the same kernel](bugs/gaps/witness-and-a-shared-kernel.md)
 - [The witness missed containers whose agents had not joined](bugs/gaps/witness-misses-unjoined-containers.md)
 
@@ -786,25 +808,43 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K6b: a report that assumes `history` or `no outside order` can be false](bugs/order/K6b-what-a-report-takes-on-trust.md)
 - [A report's chain spoiled another rule's walk of causes](bugs/order/a-chain-spoiled-a-walk-of-causes.md)
 - [A report names no assumption if unrecorded order enters in mid-flow (admitted-3)](bugs/order/admitted-3-order-in-mid-flow.md)
+- [An affinity pool of one thread did not order its tasks (affinity-pool-of-one)](bugs/order/affinity-pool-of-one.md)
 - [`blockingSubscribe` forgot what it had waited for (blocking-subscribe-loses-its-wait)](bugs/order/blocking-subscribe-loses-its-wait.md)
+- [A cancellation left out a fiber's blocking read (cancel-forgets-a-blocking-read)](bugs/order/cancel-forgets-a-blocking-read.md)
 - [cats-effect's `cancel` of an ended fiber ordered whoever asked for it (cancel-ordered-too-early)](bugs/order/cancel-ordered-too-early.md)
 - [cats-effect's cancelling ends hid a forgotten join (cancelling-supervisor-joins-the-ended)](bugs/order/cancelling-supervisor-joins-the-ended.md)
 - [A task on cats-effect's scheduler was a root (cats-scheduler-is-a-root)](bugs/order/cats-scheduler-is-a-root.md)
+- [Tasks on Kotlin's dispatchers followed strangers (coroutine-workers-hide-races)](bugs/order/coroutine-workers-hide-races.md)
 - [A delayed task of RxJava did not follow its worker's others (delayed-task-leaves-its-worker)](bugs/order/delayed-task-leaves-its-worker.md)
+- [After a handler's wait, a Netty loop's order is unknown (event-loop-forgets-its-own-order)](bugs/order/event-loop-forgets-its-own-order.md)
+- [A fiber's failed try to complete a promise ordered nothing (fibers-lost-try-is-no-wait)](bugs/order/fibers-lost-try-is-no-wait.md)
+- [An interruption left out a finalizer's parallel part (finalizers-parallel-part-is-left-out)](bugs/order/finalizers-parallel-part-is-left-out.md)
 - [The first fiber that yielded caused all later ones (first-fiber-causes-all)](bugs/order/first-fiber-causes-all.md)
 - [A fiber that nobody joined hid its race (forgotten-join-is-hidden)](bugs/order/forgotten-join-is-hidden.md)
+- [A future's task on a library's lone thread follows nothing (futures-task-on-a-loop-follows-nothing)](bugs/order/futures-task-on-a-loop-follows-nothing.md)
+- [A pipeline's gate or cache gave false reports (gate-of-a-pipeline-is-unseen)](bugs/order/gate-of-a-pipeline-is-unseen.md)
 - [An entity's hand-off could follow an unrelated entity's stop (hand-off-follows-a-stranger)](bugs/order/hand-off-follows-a-stranger.md)
 - [A pool of connections turned true races into suspects (housekeeping-made-suspects)](bugs/order/housekeeping-made-suspects.md)
+- [A hop by `Function.identity` did not follow its executor's earlier tasks (identity-hop-skips-its-turn)](bugs/order/identity-hop-skips-its-turn.md)
 - [The property test's rarest faults](bugs/order/last-wrong-answers.md)
 - [What followed a latch was a race with all but its last release (latch-forgets-early-releases)](bugs/order/latch-forgets-early-releases.md)
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
+- [A limiter starts a stranger's job from a future's callback (limiter-starts-a-strangers-job)](bugs/order/limiter-starts-a-strangers-job.md)
+- [A thread of Netty's made each job the cause of its later ones (loop-orders-its-jobs)](bugs/order/loop-orders-its-jobs.md)
+- [The function of `mapConcurrent` was a root (map-concurrent-is-a-root)](bugs/order/map-concurrent-is-a-root.md)
 - [An incarnation that was lost whole changes no verdict (noted-21)](bugs/order/noted-21-incarnation-lost-whole.md)
 - [A call that OkHttp had queued got another call's past (okhttp-queue)](bugs/order/okhttp-queue.md)
 - [On ZIO 2.0, a parent's end hid a forgotten join (old-zio-joins-its-children)](bugs/order/old-zio-joins-its-children.md)
+- [Some pools of one thread did not order their tasks (one-thread-pool-with-no-core)](bugs/order/one-thread-pool-with-no-core.md)
 - [A plain `Runnable` on the pool of cats-effect or ZIO was a root (plain-task-on-a-fibers-pool)](bugs/order/plain-task-on-a-fibers-pool.md)
+- [What a `ProcessLogger` sent was a root (process-logger-is-a-root)](bugs/order/process-logger-is-a-root.md)
 - [A scoped fiber that ends before its fork has returned hides its race (quick-child-of-a-scope-is-joined)](bugs/order/quick-child-of-a-scope-is-joined.md)
+- [A reply that is back at once hides a ZIO fiber's forgotten join (quick-reply-hides-a-forgotten-join)](bugs/order/quick-reply-hides-a-forgotten-join.md)
 - [record-5: an event was reported as concurrent with itself](bugs/order/record-5-own-partner.md)
+- [A replayed value did not order the step that subscribed (replayed-value-is-forgotten)](bugs/order/replayed-value-is-forgotten.md)
+- [A fiber that was still running hid its forgotten join (running-fiber-hides-a-forgotten-join)](bugs/order/running-fiber-hides-a-forgotten-join.md)
 - [Reactor's schedulers of one thread lost their order (scheduler-of-one-thread-loses-its-order)](bugs/order/scheduler-of-one-thread-loses-its-order.md)
+- [Futures on a sequential executor did not follow each other (sequential-executor-forgets-futures)](bugs/order/sequential-executor-forgets-futures.md)
 - [A thread of Tomcat or Jetty made each request the cause of its later ones (servlet-thread-orders-its-requests)](bugs/order/servlet-thread-orders-its-requests.md)
 - [A fiber of cats-effect that went to sleep woke a stranger (sleeper-fires-a-strangers-timer)](bugs/order/sleeper-fires-a-strangers-timer.md)
 - [A library's timer ordered flows that shared nothing (sleeping-fibers-hide-races)](bugs/order/sleeping-fibers-hide-races.md)
@@ -812,12 +852,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Causes end at a Spring `@Async` method (spring-async)](bugs/order/spring-async.md)
 - [A window charged an actor with the steps of an earlier one of its name (judge-2)](bugs/order/steps-of-a-namesake.md)
 - [`through` mistook which records are a persistent actor's own (strain-1, strain-1b)](bugs/order/strain-1-own-actors.md)
+- [A task that an actor gave to a server's own pool was a root (task-on-a-servers-pool)](bugs/order/task-on-a-servers-pool.md)
+- [A task that a thread ran itself took an old giver's past (task-run-by-hand-keeps-an-old-giver)](bugs/order/task-run-by-hand-keeps-an-old-giver.md)
 - [untidy-3 and untidy-4: what 90,000 more untidy cases found](bugs/order/untidy-3-twin-under-a-new-hash.md)
 - [Untidy lives in the property test, and the two bugs that they showed (untidy-1, untidy-2)](bugs/order/untidy-lives.md)
 - [Incarnations are ordered by evidence](bugs/order/verdicts-1-order-needs-evidence.md)
 - [The leads about order and incarnations](bugs/order/verdicts-leads.md)
+- [A callback on Vert.x's event loop did not follow its result (vertx-callback-loses-its-result)](bugs/order/vertx-callback-loses-its-result.md)
+- [A worker of Reactor's on virtual threads lost its order (virtual-elastic-worker-loses-its-order)](bugs/order/virtual-elastic-worker-loses-its-order.md)
 - [A wait for many fibers forgot those that had ended (wait-for-children-forgets-the-ended)](bugs/order/wait-for-children-forgets-the-ended.md)
+- [A wrapped task was lost to its own future (wrapped-task-is-lost-to-its-future)](bugs/order/wrapped-task-is-lost-to-its-future.md)
 - [Wrong answers in the divided engine](bugs/order/wrong-answers-in-the-divided-engine.md)
+- [The end of `Flux.zip` did not follow its source's end (zip-forgets-a-sources-end)](bugs/order/zip-forgets-a-sources-end.md)
 
 ### Overload
 
@@ -835,12 +881,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [press-2: the chains of three failed batches kept all rules under gaps](bugs/overload/chains-of-a-failed-batch.md)
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
+- [Frames for a slow peer lay outside the heap's pool (C2, frames-outside-the-pool)](bugs/overload/frames-outside-the-pool.md)
 - [A monitor without the optimiser ran out of room for code](bugs/overload/full-code-cache-ends-a-monitor.md)
 - [A full log dropped confirmed batches with room to spare (L6)](bugs/overload/full-log-drops-with-room-to-spare.md)
 - [In a flood, a reader heard of gaps after half a minute (gaps-wait-behind-reports, noted-52)](bugs/overload/gaps-wait-behind-reports.md)
 - [After an outage, and on starved monitors, the overdue gap came late or never (A2, A3, noted-49)](bugs/overload/gaps-wait-for-a-replay.md)
 - [Hangs, leaks and late answers that were on record](bugs/overload/hangs-and-late-answers.md)
-- [In a burst, a hot key's partition is passed around and makes other rules late (open)](bugs/overload/hot-key-is-passed-around.md)
+- [In a burst, a hot key's partition is passed around and makes other rules late (narrowed, and open)](bugs/overload/hot-key-is-passed-around.md)
 - [`checkedThrough` grows old while no node runs (idle-lag)](bugs/overload/idle-lag.md)
 - [A late pass that ran out of room cost the present its matches](bugs/overload/late-pass-out-of-room.md)
 - [In a backlog, slices were decoded again for their questions](bugs/overload/linked-too-far-ahead.md)
@@ -895,7 +942,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [chore-1, chore-3: two more runs past a lost history left no gap](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
 - [chore-2: `causeline spool` removed a run past a restore, and told nobody](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md)
 - [An agent that learns of a restore at its exit leaves no gap (chore-3)](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md)
-- [Two closed archives can drop both copies of a slice (open)](bugs/recovery/closed-archives-drop-both-copies.md)
+- [Two closed archives dropped both copies of a slice](bugs/recovery/closed-archives-drop-both-copies.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [A neighbour's agent removes the spool of a run past a restore (encore-2)](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md)
@@ -906,6 +953,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
 - [A merge settled given-up changes that only looked as if they were in force](bugs/recovery/merge-drops-settings-that-look-alike.md)
+- [A returning monitor ran out of memory at each start (merge-fills-the-heap)](bugs/recovery/merge-fills-the-heap.md)
 - [A merge installed the edit of a revoked certificate](bugs/recovery/merge-installs-a-revoked-edit.md)
 - [A member that gained a vote never merged](bugs/recovery/monitor-that-gains-a-vote-never-merges.md)
 - [noted-1: a restore threw away what the agents had spooled](bugs/recovery/noted-1-spools-after-a-restore.md)
@@ -916,14 +964,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
 - [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
 - [ops-3: a backup that was put back a second time passed for a restart](bugs/recovery/ops-3-backup-put-back-twice.md)
+- [Quiet reports paged when a lost monitor handed them back (quiet-reports-page-on-return)](bugs/recovery/quiet-reports-page-on-return.md)
 - [A revocation did not come back with its monitors](bugs/recovery/recovery-undoes-a-revocation.md)
-- [A restore deleted reports by a limit of age that had been lifted](bugs/recovery/restore-deletes-by-a-lifted-limit.md)
+- [A restore deleted reports by a limit that had been lifted](bugs/recovery/restore-deletes-by-a-lifted-limit.md)
+- [A restore put gaps over time that the backup had as checked (restore-doubts-checked-time)](bugs/recovery/restore-doubts-checked-time.md)
 - [A replaced monitor kept acknowledged reports to itself](bugs/recovery/returning-monitor-keeps-its-reports.md)
 - [A merge left a moved rule in no set](bugs/recovery/returning-monitor-removes-a-moved-rule.md)
+- [A returning report lost its chain to a poorer one (returning-report-loses-its-chain)](bugs/recovery/returning-report-loses-its-chain.md)
 - [After a rollback, a node with a dead one's id could not use the spool folder](bugs/recovery/reused-id-has-no-spool.md)
+- [A second restore of one backup gave out the same ids (second-restore-reuses-ids)](bugs/recovery/second-restore-reuses-ids.md)
 - [After 17 outages, the list of gaps never ends (thaw-1)](bugs/recovery/thaw-1-feed-never-ends.md)
 - [tools-1: a backup beside two older survivors gave false reports](bugs/recovery/tools-1-backup-beside-survivors.md)
 - [A recovery dismissed lost voters that it did not need to (tools-3)](bugs/recovery/tools-3-lost-voters-dismissed.md)
+- [`up` gave up after 3 minutes, however large the ledger](bugs/recovery/up-gives-up-on-a-large-ledger.md)
 - [A majority that was given up went on as a second cluster](bugs/recovery/upkeep-1-second-cluster.md)
 - [vault-1: the spool command passed over a note](bugs/recovery/vault-1-spool-command-passes-over-a-note.md)
 
@@ -941,6 +994,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Only one key of a race finds its report (api-7)](bugs/rules/api-7-race-for-several-elements.md)
 - [A story lacks its hashed events, with no word (api-8)](bugs/rules/api-8-story-lacks-the-hashed-half.md)
 - [apps-3: the `name` of a Scala `Enumeration` value was null](bugs/rules/apps-3-enumeration-name.md)
+- [A namesake with a long mailbox hid or held a violation of steps (busy-namesake-hides-a-violation, busy-namesake-holds-a-report)](bugs/rules/busy-namesake-hides-a-violation.md)
 - [connectors-10: an unset `optional` protobuf field was read as "" or 0](bugs/rules/connectors-10-unset-protobuf-fields.md)
 - [A count of steps that waited lost those steps, if its trigger had other values (seed-7180100001391)](bugs/rules/count-that-waits-beside-another.md)
 - [dialect-2: on Scala 3, an actor inside a trait or class has that one's kind](bugs/rules/dialect-2-nested-kind.md)
@@ -1048,6 +1102,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The chunks that Play's client streamed were no entrances (bridge-9)](bugs/services/bridge-9-streamed-response.md)
 - [bytes-in-a-queue-have-no-cause: an array from a queue had an unknown past, and known causes](bugs/services/bytes-in-a-queue-have-no-cause.md)
 - [commit-overtakes-callbacks: a reader of committed records did not follow the sends' callbacks](bugs/services/commit-overtakes-callbacks.md)
+- [`concat` lost a reply that was back already (concat-forgets-a-done-future)](bugs/services/concat-forgets-a-done-future.md)
 - [Confluent's builds of Kafka's client counted as unknown (confluent-client)](bugs/services/confluent-client-counted-as-unknown.md)
 - [Crossings under other programs](bugs/services/crossings-other-programs.md)
 - [dialect-3: an offer that replaces a waiting one takes its causes](bugs/services/dialect-3-replaced-offer.md)
@@ -1083,10 +1138,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
+- [A source of a complete future ordered the step that built it (source-of-a-done-future-hides-a-race)](bugs/services/source-of-a-done-future-hides-a-race.md)
 - [Three chains in 40,000 cases with spoilt crossings](bugs/services/spoilt-crossings-campaign.md)
 - [stamp-in-grpc-trailers: the application saw the stamp in a failure of gRPC](bugs/services/stamp-in-grpc-trailers.md)
 - [A crossing whose partner was not known passed for a root](bugs/services/unknown-partner-passed-for-a-root.md)
-- [`unmonitored calls` doubts calls that are direct (open)](bugs/services/unmonitored-doubts-linked-responses.md)
+- [`unmonitored calls` doubted calls that are direct](bugs/services/unmonitored-doubts-linked-responses.md)
 - [A gateway that passed a stamp on defeated `unmonitored calls`](bugs/services/unmonitored-gateway-gives-false-reports.md)
 - [upload: causes end at `fileUpload` and `storeUploadedFile`](bugs/services/upload.md)
 - [wire-1: the error that a gRPC caller gets does not follow the handler that threw it](bugs/services/wire-1-grpc-handler-throws.md)
@@ -1100,10 +1156,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A journal's writer had no agent](bugs/stores/K5-writer-with-no-agent.md)
 - [A `PersistentFSM`'s `andThen` was not caused by its events (and-then-skips-its-events)](bugs/stores/and-then-skips-its-events.md)
 - [Edits of the rules made a monitor forget the journals' writes (anew-1)](bugs/stores/anew-1-edits-forget-writes.md)
+- [A journal plugin's thread ordered all persistent actors (journals-thread-orders-all-recoveries)](bugs/stores/journals-thread-orders-all-recoveries.md)
 - [A loss reached the `persists` of the next 30 s](bugs/stores/loss-reaches-later-persists.md)
 - [Two stores were taken for one (order-1)](bugs/stores/order-1-two-stores.md)
 - [A snapshot was not ordered after its save, and two stores of one sort were taken for one (order-2)](bugs/stores/order-2-snapshots-and-stores.md)
 - [What a store's plugin told the application did not follow the writer (plugin-loses-the-writer)](bugs/stores/plugin-loses-the-writer.md)
+- [A plugin's task left the order of the application's executor (plugins-tasks-leave-the-applications-executor)](bugs/stores/plugins-tasks-leave-the-applications-executor.md)
 - [The events before a `then` ignored a writer with no agent](bugs/stores/sequence-ignores-a-writer-with-no-agent.md)
 - [A monitor that had been away missed a writer with no agent (shift-1)](bugs/stores/shift-1-absence-forgets-writes.md)
 - [After time was put aside, gaps blamed a JVM that did not exist (shift-5)](bugs/stores/shift-5-skip-blames-another-jvm.md)
@@ -1122,15 +1180,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The audit took gaps under the overdue gap for late ones (fixed)](bugs/tests/audit-and-gaps-under-the-overdue-gap.md)
 - [The audit's `flood` could give no verdict](bugs/tests/audit-flood-never-ended.md)
 - [Checks that agreed with a wrong engine](bugs/tests/checks-that-agreed.md)
-- [Checks of 0.8.0 that allow more than their reason needs (open)](bugs/tests/checks-that-allow-more-than-their-reason.md)
+- [Checks of 0.8.0 that allow more than their reason needs (fixed)](bugs/tests/checks-that-allow-more-than-their-reason.md)
 - [Four checks that only the matrix runs had gone stale](bugs/tests/checks-that-only-the-matrix-runs.md)
 - [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
 - [CI did not run Error Prone on most modules](bugs/tests/ci-skipped-error-prone.md)
 - ["Each rule has a report" also read the periods](bugs/tests/each-rule-reported-read-the-periods.md)
 - [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
 - [The lab did not log what a hand-over does](bugs/tests/lab-did-not-log-a-hand-over.md)
+- [The lab logged no dead letter once its actor system had stopped](bugs/tests/lab-lost-its-listener.md)
 - [machine-holds-up-the-start: one sick machine kept a thousand waiting](bugs/tests/machine-holds-up-the-start.md)
 - [`verify` let one early gap excuse every later delay](bugs/tests/open-gap-excuses-all-delays.md)
+- [The matrix fails on Pekko 2](bugs/tests/pekko-2-cell.md)
 - [A renewal's test resumed TLS sessions](bugs/tests/renewal-resumed-a-session.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The simulator's stamps gave false reports (fixed)](bugs/tests/simulator-passed-undated-stamps.md)
@@ -1222,6 +1282,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `admitted-31` | [admitted-31-old-hash-key](bugs/security/admitted-31-old-hash-key.md) |
 | `admitted-32` | [admitted-32-run-that-never-joined](bugs/gaps/admitted-32-run-that-never-joined.md) |
 | `admitted-33` | [admitted-33-outage-over-the-log](bugs/recovery/admitted-33-outage-over-the-log.md) |
+| `affinity-pool-of-one` | [affinity-pool-of-one](bugs/order/affinity-pool-of-one.md) |
 | `again-1` | [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
 | `agent-1` | [agent-1-shared-future](bugs/futures/agent-1-shared-future.md) |
 | `agent-2` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
@@ -1275,7 +1336,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `apps-11` | [apps-11-restart-during-a-write](bugs/actors/apps-11-restart-during-a-write.md) |
 | `apps-12` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `apps-13` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
-| `archive-rounds` | [rare-seeds](bugs/gaps/rare-seeds.md), [needless-gaps](decisions/needless-gaps.md) |
+| `archive-rounds` | [archive-rounds](bugs/gaps/archive-rounds.md) |
 | `atomic-write-is-read-in-parts` | [atomic-write-is-read-in-parts](bugs/services/atomic-write-is-read-in-parts.md) |
 | `atomic-write-is-stored-in-parts` | [atomic-write-is-stored-in-parts](bugs/actors/atomic-write-is-stored-in-parts.md) |
 | `attic-1` | [attic-1-no-inode-hides-a-run](bugs/recovery/attic-1-no-inode-hides-a-run.md) |
@@ -1288,6 +1349,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
 | `author-edges` | [every-find-application](decisions/every-find-application.md) |
+| `behavior-with-no-handler` | [behavior-with-no-handler](bugs/actors/behavior-with-no-handler.md) |
 | `blame-1` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
 | `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
 | `blame-3` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
@@ -1311,14 +1373,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `bridge-17` | [bridge-17-call-credentials](bugs/services/bridge-17-call-credentials.md) |
 | `bridge-18` | [bridge-18-repeated-batch](bugs/services/bridge-18-repeated-batch.md) |
+| `brief-freeze` | [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `brogue-1` | [brogue-1-entity-factory-is-a-root](bugs/actors/brogue-1-entity-factory-is-a-root.md) |
 | `brogue-2` | [brogue-2-grown-routee-under-through](bugs/actors/brogue-2-grown-routee-under-through.md) |
 | `builder-actor-misnamed` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
 | `builder-entity-unrecorded` | [builder-actor-misnamed](bugs/actors/builder-actor-misnamed.md) |
 | `burst-goodput` | [burst-goodput](bugs/overload/burst-goodput.md) |
 | `burst-pace` | [burst-goodput](bugs/overload/burst-goodput.md) |
+| `busy-namesake-hides-a-violation` | [busy-namesake-hides-a-violation](bugs/rules/busy-namesake-hides-a-violation.md) |
+| `busy-namesake-holds-a-report` | [busy-namesake-hides-a-violation](bugs/rules/busy-namesake-hides-a-violation.md) |
 | `busy-sends-have-no-line` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `bytes-in-a-queue-have-no-cause` | [bytes-in-a-queue-have-no-cause](bugs/services/bytes-in-a-queue-have-no-cause.md) |
+| `calls-by-name-are-doubted` | [unmonitored-doubts-linked-responses](bugs/services/unmonitored-doubts-linked-responses.md) |
+| `cancel-forgets-a-blocking-read` | [cancel-forgets-a-blocking-read](bugs/order/cancel-forgets-a-blocking-read.md) |
 | `cancelled-task-is-no-wait` | [cancelled-task-is-no-wait](bugs/futures/cancelled-task-is-no-wait.md) |
 | `cancelling-supervisor-joins-the-ended` | [cancelling-supervisor-joins-the-ended](bugs/order/cancelling-supervisor-joins-the-ended.md) |
 | `cellar-1` | [cellar-1-renewal-that-cannot-work](bugs/security/cellar-1-renewal-that-cannot-work.md) |
@@ -1347,7 +1414,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chore-6` | [chore-6-witness-waits-through-an-outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [clients-2-repeated-late-check](bugs/alerts/clients-2-repeated-late-check.md) |
-| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md) |
+| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `clients-4` | [clients-4-reports-that-never-paged](bugs/alerts/clients-4-reports-that-never-paged.md) |
 | `clients-5` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
 | `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
@@ -1358,9 +1425,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `clients-11` | [clients-11-dropped-filter](bugs/clients/clients-11-dropped-filter.md) |
 | `close-1` | [close-1-a-task-passed-for-a-root](bugs/futures/close-1-a-task-passed-for-a-root.md), [close-1b-discarded-tasks](bugs/futures/close-1b-discarded-tasks.md), [close-1c-a-task-with-a-roots-hash](bugs/futures/close-1c-a-task-with-a-roots-hash.md) |
 | `close-2` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [a-line-for-queued-tasks](decisions/a-line-for-queued-tasks.md) |
+| `closed-archives-drop-both-copies` | [closed-archives-drop-both-copies](bugs/recovery/closed-archives-drop-both-copies.md) |
 | `closed-loader-cannot-send` | [closed-loader-cannot-send](bugs/agent/closed-loader-cannot-send.md) |
+| `collected-reply` | [noted-39-replies-kept-alive](bugs/futures/noted-39-replies-kept-alive.md) |
 | `commit-overtakes-callbacks` | [commit-overtakes-callbacks](bugs/services/commit-overtakes-callbacks.md) |
 | `completion-handler-is-a-root` | [completion-handler-is-a-root](bugs/futures/completion-handler-is-a-root.md) |
+| `concat-forgets-a-done-future` | [concat-forgets-a-done-future](bugs/services/concat-forgets-a-done-future.md) |
 | `confluent-client` | [confluent-client-counted-as-unknown](bugs/services/confluent-client-counted-as-unknown.md) |
 | `connectors-1` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
 | `connectors-2` | [connectors-2-late-writes](bugs/actors/connectors-2-late-writes.md) |
@@ -1392,6 +1462,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-5` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `core-6` | [core-6-suspect-before-a-takeover](bugs/gaps/core-6-suspect-before-a-takeover.md) |
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
+| `coroutine-workers-hide-races` | [coroutine-workers-hide-races](bugs/order/coroutine-workers-hide-races.md) |
 | `counts-short-after-edit-behind` | [counts-short-after-edit-behind](bugs/gaps/counts-short-after-edit-behind.md) |
 | `coverage-says-none-left-after-skip` | [coverage-says-none-left-after-skip](bugs/gaps/coverage-says-none-left-after-skip.md) |
 | `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
@@ -1412,6 +1483,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `direct-replication-counts-steps` | [direct-replication-counts-steps](bugs/actors/direct-replication-counts-steps.md) |
 | `disk-1` | [disk-1-dropped-copies-never-return](bugs/recovery/disk-1-dropped-copies-never-return.md) |
 | `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
+| `dispatcher-hides-a-forgotten-join` | [running-fiber-hides-a-forgotten-join](bugs/order/running-fiber-hides-a-forgotten-join.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `early-read-wait` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `ebb-1` | [ebb-1-answer-as-slow-as-the-freeze](bugs/clocks/ebb-1-answer-as-slow-as-the-freeze.md) |
@@ -1430,15 +1502,22 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `effects-waiter-comes-late` | [fibers-are-chains-of-callbacks](decisions/fibers-are-chains-of-callbacks.md) |
 | `encore-1` | [encore-1-peer-in-a-long-silence](bugs/gaps/encore-1-peer-in-a-long-silence.md) |
 | `encore-2` | [encore-2-neighbour-removes-a-run-past-a-restore](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md) |
+| `end-before-the-rule` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
+| `end-of-a-done-future-has-no-past` | [concat-forgets-a-done-future](bugs/services/concat-forgets-a-done-future.md) |
 | `entity-class-matches-nothing` | [entity-class-matches-nothing](bugs/agent/entity-class-matches-nothing.md) |
 | `envelope-made` | [envelope-made](bugs/actors/envelope-made.md) |
 | `envelope-opaque` | [envelope-opaque](bugs/actors/envelope-opaque.md) |
 | `envelope-proxy` | [envelope-opaque](bugs/actors/envelope-opaque.md) |
+| `event-loop-forgets-its-own-order` | [event-loop-forgets-its-own-order](bugs/order/event-loop-forgets-its-own-order.md) |
 | `failed-edit-returns-after-a-recovery` | [failed-edit-returns-after-a-recovery](bugs/recovery/failed-edit-returns-after-a-recovery.md) |
+| `failed-try-is-no-wait` | [failed-try-is-no-wait](bugs/futures/failed-try-is-no-wait.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
 | `feed-never-ends-a-withdrawn-gap` | [feed-never-ends-a-withdrawn-gap](bugs/clients/feed-never-ends-a-withdrawn-gap.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
+| `fibers-before-the-system` | [fibers-before-the-system](bugs/gaps/fibers-before-the-system.md) |
+| `fibers-lost-try-is-no-wait` | [fibers-lost-try-is-no-wait](bugs/order/fibers-lost-try-is-no-wait.md) |
+| `finalizers-parallel-part-is-left-out` | [finalizers-parallel-part-is-left-out](bugs/order/finalizers-parallel-part-is-left-out.md) |
 | `first-fiber-causes-all` | [first-fiber-causes-all](bugs/order/first-fiber-causes-all.md) |
 | `first-match-forgets-the-dropped` | [first-match-forgets-the-dropped](bugs/actors/first-match-forgets-the-dropped.md) |
 | `fleet-churn` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [fleet-reopened-match-under-a-checked-gap](bugs/gaps/fleet-reopened-match-under-a-checked-gap.md), [killed-containers](decisions/killed-containers.md) |
@@ -1446,20 +1525,24 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-long-window` | [churn-missed-one](bugs/gaps/churn-missed-one.md), [every-find-monitors](decisions/every-find-monitors.md), [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
-| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [limits-with-no-test](decisions/limits-with-no-test.md), [restored-tests-checked](decisions/restored-tests-checked.md), [the-audit-on-its-own-cores](decisions/the-audit-on-its-own-cores.md) |
 | `fleet-slow-link` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `fleet-successor` | [every-find-monitors](decisions/every-find-monitors.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
 | `forgotten-join-is-hidden` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md) |
 | `forgotten-join-with-a-send-is-hidden` | [forgotten-join-is-hidden](bugs/order/forgotten-join-is-hidden.md) |
+| `forms-doubt-unequally` | [forms-doubt-unequally](bugs/gaps/forms-doubt-unequally.md) |
+| `freeze-behind-a-slow-link` | [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `full-log` | [full-log-drops-with-room-to-spare](bugs/overload/full-log-drops-with-room-to-spare.md), [a-full-log-drops](decisions/a-full-log-drops.md) |
 | `full-log-has-room` | [full-log-drops-with-room-to-spare](bugs/overload/full-log-drops-with-room-to-spare.md) |
+| `futures-task-on-a-loop-follows-nothing` | [futures-task-on-a-loop-follows-nothing](bugs/order/futures-task-on-a-loop-follows-nothing.md) |
 | `gale-1` | [gale-1-ended-node-still-sends](bugs/gaps/gale-1-ended-node-still-sends.md) |
 | `gale-2` | [gale-2-frozen-leader-sets-time-back](bugs/clocks/gale-2-frozen-leader-sets-time-back.md) |
 | `gale-3` | [gale-3-removed-member-undoes-verdicts](bugs/gaps/gale-3-removed-member-undoes-verdicts.md) |
 | `gale-4` | [gale-4-late-joiner-after-a-restart](bugs/gaps/gale-4-late-joiner-after-a-restart.md) |
 | `gaps-wait-behind-reports` | [gaps-wait-behind-reports](bugs/overload/gaps-wait-behind-reports.md), [webhook-gaps-wait-behind-reports](bugs/overload/webhook-gaps-wait-behind-reports.md) |
 | `gate-names-no-test` | [gate-passes-a-test-that-waited](bugs/gate/gate-passes-a-test-that-waited.md), [changed-tests-after-0.8.0](decisions/changed-tests-after-0.8.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `gate-of-a-pipeline-is-unseen` | [gate-of-a-pipeline-is-unseen](bugs/order/gate-of-a-pipeline-is-unseen.md) |
 | `gate-passes-a-test-that-waited` | [gate-passes-a-test-that-waited](bugs/gate/gate-passes-a-test-that-waited.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
@@ -1485,8 +1568,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `guest-9` | [a-count-that-gossip-lowers](bugs/actors/a-count-that-gossip-lowers.md), [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
 | `guest-10` | [guest-10-entries-that-never-existed](bugs/actors/guest-10-entries-that-never-existed.md) |
 | `hashed-id-blinds-other-ids` | [hashed-id-blinds-other-ids](bugs/security/hashed-id-blinds-other-ids.md) |
+| `hashed-value-outlives-a-kill` | [hashed-value-stays-in-the-ring](bugs/security/hashed-value-stays-in-the-ring.md) |
 | `hashed-value-stays-in-the-ring` | [hashed-value-stays-in-the-ring](bugs/security/hashed-value-stays-in-the-ring.md) |
-| `heap-sum` | [many-searches-at-once](bugs/overload/many-searches-at-once.md), [one-heap-pool](decisions/one-heap-pool.md) |
+| `heap-sum` | [many-searches-at-once](bugs/overload/many-searches-at-once.md), [one-heap-pool](decisions/one-heap-pool.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `history-1` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [history-1-late-changes](bugs/ledger/history-1-late-changes.md), [history-1d-change-with-no-basis](bugs/ledger/history-1d-change-with-no-basis.md) |
 | `history-2` | [history-2-old-orders](bugs/ledger/history-2-old-orders.md) |
 | `history-3` | [history-3-votes-given-up](bugs/ledger/history-3-votes-given-up.md) |
@@ -1508,6 +1592,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hush-3` | [hush-3-apply-hands-a-mute-to-a-new-clause](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md) |
 | `hush-4` | [hush-4-deleted-return](bugs/alerts/hush-4-deleted-return.md) |
 | `hush-5` | [hush-5-renamed-set](bugs/alerts/hush-5-renamed-set.md) |
+| `identity-hop-skips-its-turn` | [identity-hop-skips-its-turn](bugs/order/identity-hop-skips-its-turn.md) |
 | `idiom-1` | [idiom-1-stream-after-a-stranger](bugs/services/idiom-1-stream-after-a-stranger.md), [idiom-1b-two-streamed-responses](bugs/services/idiom-1b-two-streamed-responses.md) |
 | `idiom-2` | [idiom-2-ordinary-extractors](bugs/actors/idiom-2-ordinary-extractors.md) |
 | `idiom-3` | [idiom-3-streamed-after-an-ask](bugs/services/idiom-3-streamed-after-an-ask.md) |
@@ -1519,6 +1604,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `jolt-3` | [old-thread-through](bugs/gaps/old-thread-through.md) |
 | `jolt-4` | [jolt-4-hung-leader-keeps-the-lead](bugs/ledger/jolt-4-hung-leader-keeps-the-lead.md) |
 | `jolt-5` | [dated-pasts](decisions/dated-pasts.md) |
+| `journals-thread-orders-all-recoveries` | [journals-thread-orders-all-recoveries](bugs/stores/journals-thread-orders-all-recoveries.md) |
 | `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |
 | `judge-2` | [steps-of-a-namesake](bugs/order/steps-of-a-namesake.md) |
 | `judge-3` | [unreadable-element-of-a-cause](bugs/rules/unreadable-element-of-a-cause.md) |
@@ -1578,7 +1664,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-number` | [killed-containers](decisions/killed-containers.md) |
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
 | `killed-send` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [killed-containers](decisions/killed-containers.md) |
-| `killed-stash` | [trial-misses-a-hung-handler-with-no-key](bugs/agent/trial-misses-a-hung-handler-with-no-key.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `killed-stash` | [killed-stash](bugs/gaps/killed-stash.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
 | `large-ledger-never-gets-room` | [large-ledger-never-gets-room](bugs/upgrades/large-ledger-never-gets-room.md) |
 | `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
@@ -1588,6 +1674,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `late-2` | [late-2-scala-3](bugs/agent/late-2-scala-3.md) |
 | `late-3` | [late-3-empty-filter](bugs/clients/late-3-empty-filter.md) |
 | `late-confirmation-leaves-the-window` | [late-confirmation-leaves-the-window](bugs/rules/late-confirmation-leaves-the-window.md) |
+| `late-name-makes-false-reports` | [services-replay](bugs/gaps/services-replay.md) |
 | `late-receipt-loses-its-confirmation` | [late-receipt-loses-its-confirmation](bugs/actors/late-receipt-loses-its-confirmation.md) |
 | `leads-1` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
 | `leads-2` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
@@ -1612,6 +1699,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `libs-10` | [libs-10-torn-spool](bugs/agent/libs-10-torn-spool.md) |
 | `libs-11` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md) |
 | `libs-12` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `limiter-starts-a-strangers-job` | [limiter-starts-a-strangers-job](bugs/order/limiter-starts-a-strangers-job.md) |
 | `live-trial-misses-a-new-sender` | [live-trial-misses-a-new-sender](bugs/rules/live-trial-misses-a-new-sender.md) |
 | `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
@@ -1620,18 +1708,25 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `loft-1` | [loft-1-act-while-off-never-ages](bugs/gaps/loft-1-act-while-off-never-ages.md) |
 | `loft-2` | [loft-2-remote-miss-with-a-hashed-kind](bugs/gaps/loft-2-remote-miss-with-a-hashed-kind.md) |
 | `loft-3` | [loft-3-deferred-event-is-an-open-write](bugs/gaps/loft-3-deferred-event-is-an-open-write.md) |
+| `lone-loop-doubts-two-givers` | [task-on-a-servers-pool](bugs/order/task-on-a-servers-pool.md), [restored-tests-checked](decisions/restored-tests-checked.md) |
 | `long-mailbox-stalls-checking` | [long-mailbox-stalls-checking](bugs/overload/long-mailbox-stalls-checking.md) |
 | `loop-completes` | [loop-completes](bugs/futures/loop-completes.md) |
+| `loop-orders-its-jobs` | [loop-orders-its-jobs](bugs/order/loop-orders-its-jobs.md) |
 | `loss-reaches-later-persists` | [loss-reaches-later-persists](bugs/stores/loss-reaches-later-persists.md) |
 | `lost-machine-becomes-many-gaps` | [lost-machine-becomes-many-gaps](bugs/gaps/lost-machine-becomes-many-gaps.md) |
+| `lost-machine-leaves-a-quarter` | [the-audit-on-its-own-cores](decisions/the-audit-on-its-own-cores.md) |
 | `machine-holds-up-the-start` | [machine-holds-up-the-start](bugs/tests/machine-holds-up-the-start.md) |
 | `mailbox-with-a-deadline` | [mailbox-with-a-deadline](bugs/overload/mailbox-with-a-deadline.md) |
+| `map-concurrent-is-a-root` | [map-concurrent-is-a-root](bugs/order/map-concurrent-is-a-root.md) |
 | `map-from-stops-at-joins` | [map-from-stops-at-joins](bugs/rules/map-from-stops-at-joins.md) |
 | `map-names-a-wrong-sender` | [map-names-a-wrong-sender](bugs/rules/map-names-a-wrong-sender.md) |
 | `map-shows-what-the-manual-leaves-out` | [map-shows-what-the-manual-leaves-out](bugs/rules/map-shows-what-the-manual-leaves-out.md) |
 | `merge-drops-settings-that-look-alike` | [merge-drops-settings-that-look-alike](bugs/recovery/merge-drops-settings-that-look-alike.md) |
+| `merge-fills-the-heap` | [merge-fills-the-heap](bugs/recovery/merge-fills-the-heap.md) |
 | `merge-installs-a-revoked-edit` | [merge-installs-a-revoked-edit](bugs/recovery/merge-installs-a-revoked-edit.md) |
+| `method-needs-a-permission` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `method-reference-gives-the-callers-kind` | [method-reference-gives-the-callers-kind](bugs/agent/method-reference-gives-the-callers-kind.md) |
+| `misspelt-as-another-class` | [restored-tests-checked](decisions/restored-tests-checked.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `misspelt-class` | [misspelt-class](bugs/rules/misspelt-class.md) |
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
@@ -1644,7 +1739,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-2` | [noted-2-refused-reports-were-given-up](bugs/alerts/noted-2-refused-reports-were-given-up.md) |
 | `noted-3` | [noted-3-burst-never-archived](bugs/overload/noted-3-burst-never-archived.md) |
 | `noted-4` | [noted-4-two-bad-disks](bugs/recovery/noted-4-two-bad-disks.md) |
-| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md), [every-find-monitors](decisions/every-find-monitors.md), [losses-with-no-fix](decisions/losses-with-no-fix.md) |
+| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md), [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md), [every-find-monitors](decisions/every-find-monitors.md), [losses-with-no-fix](decisions/losses-with-no-fix.md), [restored-tests-checked](decisions/restored-tests-checked.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `noted-6` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
 | `noted-8` | [noted-8-unseen-transports](bugs/services/noted-8-unseen-transports.md) |
@@ -1695,7 +1790,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-53` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-54` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-55` | [limits-with-no-test](decisions/limits-with-no-test.md) |
-| `noted-56` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [a-queue-in-place-of-skips](decisions/a-queue-in-place-of-skips.md) |
+| `noted-56` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md), [a-queue-in-place-of-skips](decisions/a-queue-in-place-of-skips.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `noted-57` | [limits-with-no-test](decisions/limits-with-no-test.md) |
 | `noted-58` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `noted-59` | [limits-with-no-test](decisions/limits-with-no-test.md) |
@@ -1724,8 +1819,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `old-webhook-keeps-needless-gaps` | [old-webhook-keeps-needless-gaps](bugs/alerts/old-webhook-keeps-needless-gaps.md) |
 | `old-zio-joins-its-children` | [old-zio-joins-its-children](bugs/order/old-zio-joins-its-children.md) |
 | `one-short-log-costs-verdicts` | [one-short-log-costs-verdicts](bugs/overload/one-short-log-costs-verdicts.md) |
-| `one-thread` | [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `one-thread` | [one-thread-pool-with-no-core](bugs/order/one-thread-pool-with-no-core.md), [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `one-thread-more` | [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
+| `one-thread-pool-with-no-core` | [one-thread-pool-with-no-core](bugs/order/one-thread-pool-with-no-core.md) |
 | `one-thread-through` | [user-3-renamed-thread](bugs/futures/user-3-renamed-thread.md), [one-thread-orders-its-tasks](decisions/one-thread-orders-its-tasks.md) |
 | `oneof-shows-a-hashed-member` | [oneof-shows-a-hashed-member](bugs/security/oneof-shows-a-hashed-member.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
@@ -1771,6 +1867,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `overdue-gap-waits-for-the-ledger` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `overflow-is-no-cause-of-the-end` | [overflow-is-no-cause-of-the-end](bugs/actors/overflow-is-no-cause-of-the-end.md) |
+| `own-thread-factory-hides-the-giver` | [task-run-by-hand-keeps-an-old-giver](bugs/order/task-run-by-hand-keeps-an-old-giver.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
 | `page-2` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
 | `page-3` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
@@ -1837,12 +1934,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `parsing-error` | [parsing-error-answer-was-no-exit](bugs/services/parsing-error-answer-was-no-exit.md) |
 | `passivation-receives-a-stashed-command` | [passivation-receives-a-stashed-command](bugs/actors/passivation-receives-a-stashed-command.md) |
 | `pause-is-one-row` | [left-too-high](bugs/gaps/left-too-high.md), [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
-| `pekko-2` | [pekko-2](decisions/pekko-2.md) |
+| `pekko-2` | [pekko-2-cell](bugs/tests/pekko-2-cell.md), [pekko-2](decisions/pekko-2.md) |
 | `persists-causes-no-compensation` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-publication` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `persists-causes-no-reply` | [persists-is-a-cause](decisions/persists-is-a-cause.md) |
 | `pipeline-with-no-join-is-unchecked` | [every-find-application](decisions/every-find-application.md), [finds-that-never-ran](decisions/finds-that-never-ran.md), [joins-through-shared-state](decisions/joins-through-shared-state.md), [short-path-for-pipelines](decisions/short-path-for-pipelines.md) |
 | `plugin-loses-the-writer` | [plugin-loses-the-writer](bugs/stores/plugin-loses-the-writer.md) |
+| `plugins-tasks-leave-the-applications-executor` | [plugins-tasks-leave-the-applications-executor](bugs/stores/plugins-tasks-leave-the-applications-executor.md) |
 | `polled-future` | [polled-future](bugs/futures/polled-future.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
@@ -1852,6 +1950,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `press-4` | [search-past-a-wildcard](bugs/overload/search-past-a-wildcard.md) |
 | `press-5` | [story-of-large-events](bugs/overload/story-of-large-events.md) |
 | `press-7` | [two-deaths-in-a-burst](bugs/overload/two-deaths-in-a-burst.md) |
+| `process-logger-is-a-root` | [process-logger-is-a-root](bugs/order/process-logger-is-a-root.md) |
 | `public-1` | [public-1-fatal-errors](bugs/actors/public-1-fatal-errors.md) |
 | `public-2` | [public-2-unrecorded-events](bugs/actors/public-2-unrecorded-events.md) |
 | `public-3` | [public-3-periodic-runs](bugs/futures/public-3-periodic-runs.md) |
@@ -1863,7 +1962,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `public-9` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-application](decisions/every-find-application.md), [one-controller](decisions/one-controller.md) |
 | `queued-value-is-not-read` | [queued-value-is-not-read](bugs/services/queued-value-is-not-read.md) |
 | `quick-child-of-a-scope-is-joined` | [quick-child-of-a-scope-is-joined](bugs/order/quick-child-of-a-scope-is-joined.md) |
+| `quick-reply-hides-a-forgotten-join` | [quick-reply-hides-a-forgotten-join](bugs/order/quick-reply-hides-a-forgotten-join.md) |
+| `quick-reply-hides-a-forgotten-wait` | [quick-reply-hides-a-forgotten-wait](bugs/futures/quick-reply-hides-a-forgotten-wait.md) |
 | `quick-reply-is-no-cause-in-a-route` | [quick-reply-is-no-cause-in-a-route](bugs/futures/quick-reply-is-no-cause-in-a-route.md) |
+| `quiet-reports-page-on-return` | [quiet-reports-page-on-return](bugs/recovery/quiet-reports-page-on-return.md) |
 | `quorum-1` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md), [audit-of-0.6.0](decisions/audit-of-0.6.0.md), [every-find-monitors](decisions/every-find-monitors.md) |
 | `quorum-3` | [quorum-3-leader-cannot-be-called](bugs/ledger/quorum-3-leader-cannot-be-called.md) |
 | `quorum-4` | [quorum-4-one-follower-can-call](bugs/ledger/quorum-4-one-follower-can-call.md) |
@@ -1889,12 +1991,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `relay-6` | [relay-6-promise-before-a-stash](bugs/actors/relay-6-promise-before-a-stash.md) |
 | `relay-7` | [relay-7-promise-of-a-busy-handler](bugs/actors/relay-7-promise-of-a-busy-handler.md) |
 | `reliable-delivery-hides-causes` | [reliable-delivery](decisions/reliable-delivery.md) |
+| `removed-race-names-both-events` | [removed-race-names-both-events](bugs/clients/removed-race-names-both-events.md) |
 | `repeated-add-brings-back-a-webhook` | [repeated-add-brings-back-a-webhook](bugs/clients/repeated-add-brings-back-a-webhook.md) |
+| `replayed-value-is-forgotten` | [replayed-value-is-forgotten](bugs/order/replayed-value-is-forgotten.md) |
 | `replicated-event-loses-its-cause` | [replicated-event-loses-its-past](bugs/actors/replicated-event-loses-its-past.md) |
 | `replicated-event-loses-its-past` | [replicated-event-loses-its-past](bugs/actors/replicated-event-loses-its-past.md) |
 | `rest-1` | [rest-1-slow-monitor-stays-out](bugs/overload/rest-1-slow-monitor-stays-out.md) |
 | `restart-backoff` | [restart-backoff](bugs/actors/restart-backoff.md) |
 | `restart-in-a-long-mailbox` | [restart-in-a-long-mailbox](bugs/overload/restart-in-a-long-mailbox.md) |
+| `restart-makes-old-gaps-fresh` | [restart-makes-old-gaps-fresh](bugs/clients/restart-makes-old-gaps-fresh.md) |
+| `restore-doubts-checked-time` | [restore-doubts-checked-time](bugs/recovery/restore-doubts-checked-time.md) |
 | `restore-forgets-an-unjoined-container` | [witness-misses-unjoined-containers](bugs/gaps/witness-misses-unjoined-containers.md) |
 | `restore-undoes-a-revocation` | [restore-undoes-a-revocation](bugs/security/restore-undoes-a-revocation.md) |
 | `restore-undoes-a-tools-revocation` | [restore-undoes-a-tools-revocation](bugs/security/restore-undoes-a-tools-revocation.md) |
@@ -1907,8 +2013,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `retry-4` | [retry-4-when-all-complete](bugs/futures/retry-4-when-all-complete.md) |
 | `retry-5` | [retry-5-listenable-future-task](bugs/futures/retry-5-listenable-future-task.md) |
 | `retry-6` | [retry-6-sequential-executor](bugs/futures/retry-6-sequential-executor.md) |
+| `returned-regression-stays-resolved` | [quiet-reports-page-on-return](bugs/recovery/quiet-reports-page-on-return.md) |
+| `returning-monitor-doubts-checked-time` | [restore-doubts-checked-time](bugs/recovery/restore-doubts-checked-time.md) |
 | `returning-monitor-keeps-its-reports` | [returning-monitor-keeps-its-reports](bugs/recovery/returning-monitor-keeps-its-reports.md) |
 | `returning-monitor-removes-a-moved-rule` | [returning-monitor-removes-a-moved-rule](bugs/recovery/returning-monitor-removes-a-moved-rule.md) |
+| `returning-report-loses-its-chain` | [returning-report-loses-its-chain](bugs/recovery/returning-report-loses-its-chain.md) |
 | `review-1` | [review-1-rejoin-that-never-ends](bugs/ledger/review-1-rejoin-that-never-ends.md) |
 | `review-2` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
 | `review-3` | [review-3-state-fills-the-heap](bugs/overload/review-3-state-fills-the-heap.md) |
@@ -1935,44 +2044,49 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `runaway-slice` | [every-find-monitors](decisions/every-find-monitors.md) |
 | `runaway-stall` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `runaway-story` | [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
+| `running-fiber-hides-a-forgotten-join` | [running-fiber-hides-a-forgotten-join](bugs/order/running-fiber-hides-a-forgotten-join.md) |
 | `scala-3` | [late-2-scala-3](bugs/agent/late-2-scala-3.md), [scala-3-queue-loses-its-past](bugs/agent/scala-3-queue-loses-its-past.md) |
 | `scheduler-of-one-thread-loses-its-order` | [scheduler-of-one-thread-loses-its-order](bugs/order/scheduler-of-one-thread-loses-its-order.md) |
 | `scope-counts-other-services-steps` | [scope-counts-other-services-steps](bugs/rules/scope-counts-other-services-steps.md) |
 | `second-loss` | [second-loss-rest](bugs/gaps/second-loss-rest.md), [second-loss](bugs/gaps/second-loss.md) |
 | `second-of-two-never-rejoins` | [second-of-two-never-rejoins](bugs/ledger/second-of-two-never-rejoins.md) |
-| `seed-770450` | [rare-seeds](bugs/gaps/rare-seeds.md), [old-futures-on-a-path](decisions/old-futures-on-a-path.md) |
+| `second-restore-reuses-ids` | [second-restore-reuses-ids](bugs/recovery/second-restore-reuses-ids.md) |
+| `seed-770450` | [rare-seeds](bugs/gaps/rare-seeds.md), [old-futures-on-a-path](decisions/old-futures-on-a-path.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-8000004380` | [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `seed-12400003313` | [rare-seeds](bugs/gaps/rare-seeds.md), [saying-why](decisions/saying-why.md) |
 | `seed-12400003823` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-100000002512` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000007465` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000008579` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
-| `seed-100000008863` | [rare-seeds](bugs/gaps/rare-seeds.md), [unrelated-rare](bugs/gaps/unrelated-rare.md), [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000008863` | [rare-seeds](bugs/gaps/rare-seeds.md), [unrelated-rare](bugs/gaps/unrelated-rare.md), [restored-tests-checked](decisions/restored-tests-checked.md), [restoring-the-tests](decisions/restoring-the-tests.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140010059774` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010066681` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
-| `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md), [restored-tests-checked](decisions/restored-tests-checked.md), [restoring-the-tests](decisions/restoring-the-tests.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
 | `seed-150000000239` | [rare-seeds](bugs/gaps/rare-seeds.md), [unrelated-rare](bugs/gaps/unrelated-rare.md) |
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
-| `seed-150010059722` | [rare-seeds](bugs/gaps/rare-seeds.md) |
-| `seed-150010075194` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-150010059722` | [rare-seeds](bugs/gaps/rare-seeds.md), [restored-tests-checked](decisions/restored-tests-checked.md) |
+| `seed-150010075194` | [rare-seeds](bugs/gaps/rare-seeds.md), [restored-tests-checked](decisions/restored-tests-checked.md), [restoring-the-tests](decisions/restoring-the-tests.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-160010000820` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-160178000385` | [waits-add-up](bugs/gaps/waits-add-up.md) |
 | `seed-160400000203` | [seed-160400000203-counted-twice](bugs/clients/seed-160400000203-counted-twice.md) |
 | `seed-166010000833` | [seed-166010000833-suspect-replaced](bugs/gaps/seed-166010000833-suspect-replaced.md) |
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [missing-suspects](bugs/gaps/missing-suspects.md), [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-167015002547` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `seed-167400004629` | [rare-seeds](bugs/gaps/rare-seeds.md), [saying-why](decisions/saying-why.md) |
+| `seed-190000000213` | [unrelated-rare](bugs/gaps/unrelated-rare.md), [restored-tests-checked](decisions/restored-tests-checked.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `seed-196100000184` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-5000000404528` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000501943` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000704575` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-7160200001662` | [archive-answer-hides-a-recent-write](bugs/gaps/archive-answer-hides-a-recent-write.md) |
-| `seed-7160200300159` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-7160200300159` | [archive-rounds](bugs/gaps/archive-rounds.md), [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-7180100001391` | [count-that-waits-beside-another](bugs/rules/count-that-waits-beside-another.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
@@ -1982,6 +2096,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seen-6` | [seen-6-gate-misses-a-hand-off](bugs/gate/seen-6-gate-misses-a-hand-off.md) |
 | `seen-7` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `sequence-ignores-a-writer-with-no-agent` | [sequence-ignores-a-writer-with-no-agent](bugs/stores/sequence-ignores-a-writer-with-no-agent.md) |
+| `sequential-executor-forgets-futures` | [sequential-executor-forgets-futures](bugs/order/sequential-executor-forgets-futures.md) |
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
 | `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
@@ -2037,6 +2152,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `soak-1` | [soak-1-verifier-skips-a-twin](bugs/tests/soak-1-verifier-skips-a-twin.md) |
 | `soak-2` | [soak-2-replay-waits-for-a-dropped-slice](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md) |
 | `soak-3` | [soak-3-late-stop-left-out](bugs/order/soak-3-late-stop-left-out.md) |
+| `source-of-a-done-future-hides-a-race` | [source-of-a-done-future-hides-a-race](bugs/services/source-of-a-done-future-hides-a-race.md) |
 | `spill-1` | [spill-1-copies-leave-no-room](bugs/gaps/spill-1-copies-leave-no-room.md) |
 | `spring-async` | [spring-async](bugs/order/spring-async.md) |
 | `stamp-in-grpc-trailers` | [stamp-in-grpc-trailers](bugs/services/stamp-in-grpc-trailers.md) |
@@ -2065,6 +2181,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `switch-hides-the-past-from-trials` | [switch-hides-the-past-from-trials](bugs/rules/switch-hides-the-past-from-trials.md) |
 | `tally-1` | [tally-1-late-writes-missed](bugs/stores/tally-1-late-writes-missed.md) |
 | `tally-2` | [tally-2-monitored-peer-left-behind](bugs/gaps/tally-2-monitored-peer-left-behind.md) |
+| `task-on-a-servers-pool` | [task-on-a-servers-pool](bugs/order/task-on-a-servers-pool.md) |
+| `task-run-by-hand-keeps-an-old-giver` | [task-run-by-hand-keeps-an-old-giver](bugs/order/task-run-by-hand-keeps-an-old-giver.md) |
 | `teams` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `tell-1` | [tell-1-held-gap-set-aside](bugs/alerts/tell-1-held-gap-set-aside.md) |
 | `tell-2` | [tell-2-gateway-stays-with-a-removed-monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md) |
@@ -2161,8 +2279,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `verdicts-8` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-9` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-10` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
+| `vertx-callback-loses-its-result` | [vertx-callback-loses-its-result](bugs/order/vertx-callback-loses-its-result.md) |
+| `virtual-elastic-worker-loses-its-order` | [virtual-elastic-worker-loses-its-order](bugs/order/virtual-elastic-worker-loses-its-order.md) |
 | `wait-for-children-forgets-the-ended` | [wait-for-children-forgets-the-ended](bugs/order/wait-for-children-forgets-the-ended.md) |
-| `waits-add-up` | [checks-that-allow-more-than-their-reason](bugs/tests/checks-that-allow-more-than-their-reason.md), [three-checks-restored](decisions/three-checks-restored.md) |
+| `waits-add-up` | [waits-add-up](bugs/gaps/waits-add-up.md) |
 | `war-namesake` | [war-namesake](bugs/agent/war-namesake.md) |
 | `wary-1` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-2` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
@@ -2183,3 +2303,5 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `wire-6` | [wire-6-enum-namesake](bugs/rules/wire-6-enum-namesake.md) |
 | `wire-7` | [wire-7-body-that-fails](bugs/services/wire-7-body-that-fails.md) |
 | `work-pulling-hides-causes` | [reliable-delivery](decisions/reliable-delivery.md) |
+| `wrapped-task-is-lost-to-its-future` | [wrapped-task-is-lost-to-its-future](bugs/order/wrapped-task-is-lost-to-its-future.md) |
+| `zip-forgets-a-sources-end` | [zip-forgets-a-sources-end](bugs/order/zip-forgets-a-sources-end.md) |
