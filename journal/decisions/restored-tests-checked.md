@@ -59,9 +59,9 @@ Each of the four came after its client had been idle for over 30 s. By reading, 
 - T12 passes if a refused engine is kept, or its unsaved checkpoints are. The original's case, a refusal of a monitor that keeps its partitions, can no longer happen, so these may change nothing. That is not shown.
 - T13 still lets the paths differ on a slow network if their gaps and their numbers of messages do. Of 161 such cases, only seed 7000000078 needed that.
 - T14 still allows nine matches in a run with an exit.
-- services-replay allows two closed gaps where it allowed none, and so is still a known issue.
+- services-replay allows two closed gaps where it allowed none, and is open again for another reason.
 
-**A new failing seed.** With no plant, 196100001276 fails: a suspect beside a killed container blames an expired id, and names no loss. It was not traced.
+**A new failing seed.** With no plant, 196100001276 fails: a suspect beside a killed container blames an expired id, and names no loss. It was not traced, and is the open find seed-196100001276.
 
 ## Other changes
 
@@ -74,5 +74,6 @@ Each of the four came after its client had been idle for over 30 s. By reading, 
 | `Owed`: a `persists` with a forward window may be unchecked beside an unrelated death | None | 400 such cases, with the old form | **Looser,** as the contract allows for any write. None of the 400 needs it |
 | `LostMachine`: a `persists` has arrived only once it is confirmed | The one for T6 | `2 8000002481,8000004821` | **Looser,** since no record exists before that. Both still fail |
 | The property test's agents date old causes | None | Read | Those of 0.8.0 do too |
+| The lab's log of dead letters, which now follow their recipient's stop | None | Read | It finds the stop by the recipient's reference, which is of one incarnation. No test has a second actor's stop |
 | Weir and Yard repeat a change that gets 409 | None | Read | The old demand was against the manual. But a needless 409 now passes both, and only the audit would see it |
-| The agent's scenes, `CallsIT`, `HistoryEndTest`, `LossTest`, `EarlyReadTest`, `PieceStoreTest`, the webhooks' and the gateway's tests, load-4, full-log, fleet-paused, upgrade-drops-every-copy, the lab's log of dead letters | None | Read | Claims were added, or moved unchanged |
+| The agent's scenes, `CallsIT`, `HistoryEndTest`, `LossTest`, `EarlyReadTest`, `PieceStoreTest`, the webhooks' and the gateway's tests, load-4, full-log, fleet-paused, upgrade-drops-every-copy | None | Read | Claims were added, or moved unchanged |
