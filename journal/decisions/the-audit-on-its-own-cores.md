@@ -49,3 +49,11 @@ In `triple-burst` two reports came after 10.7 and 11.0 s, with no gap that `veri
 ## Other faults that were the crowded cores'
 
 shift-3 (five successors with no votes), turn-2 and fleet-paused had failed beside other work. On eight cores of their own each passed once. fleet-paused had no trigger under a gap, where it had 30%, so it now demands under 1%.
+
+`mill-faults.py 4 FOLDER 80` (C7) had once had no answer from the feed for six minutes. On eight cores it ran to its end, with 55,173 violations, no false report and no silent miss, and all 11,275 after the faults were reported.
+It still exits 1, for two things that its record shows to be the checker's. Neither is mended:
+
+| It prints | The record has |
+|---|---|
+| `checkedThrough` passed four violations | A gap with their key, some 300 positions earlier. The oracle looks for gaps only if the report took over 1.5 s |
+| Five gaps narrowed | In the three that were read, a version with no keys between two with keys. The one that was looked at says `notice`, and the recorder took it for a version. Why its position was not the reader's was not traced |
