@@ -1193,6 +1193,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The matrix fails on Pekko 2](bugs/tests/pekko-2-cell.md)
 - [A renewal's test resumed TLS sessions](bugs/tests/renewal-resumed-a-session.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
+- [services-1d failed once beside a busy disk](bugs/tests/services-1d-beside-a-busy-disk.md)
 - [The simulator's stamps gave false reports (fixed)](bugs/tests/simulator-passed-undated-stamps.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
 - [Every tape began with five seconds of gaps](bugs/tests/tapes-began-with-unknown-classes.md)
@@ -2082,6 +2083,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-167400004629` | [rare-seeds](bugs/gaps/rare-seeds.md), [saying-why](decisions/saying-why.md) |
 | `seed-190000000213` | [unrelated-rare](bugs/gaps/unrelated-rare.md), [restored-tests-checked](decisions/restored-tests-checked.md), [restoring-the-tests](decisions/restoring-the-tests.md) |
 | `seed-196100000184` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-196100001276` | [restored-tests-checked](decisions/restored-tests-checked.md) |
 | `seed-5000000404528` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000501943` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000704575` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
@@ -2097,7 +2099,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seen-7` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `sequence-ignores-a-writer-with-no-agent` | [sequence-ignores-a-writer-with-no-agent](bugs/stores/sequence-ignores-a-writer-with-no-agent.md) |
 | `sequential-executor-forgets-futures` | [sequential-executor-forgets-futures](bugs/order/sequential-executor-forgets-futures.md) |
-| `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
+| `services-1` | [services-1-calls](bugs/services/services-1-calls.md), [services-1d-beside-a-busy-disk](bugs/tests/services-1d-beside-a-busy-disk.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
 | `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md), [every-find-application](decisions/every-find-application.md), [every-find-monitors](decisions/every-find-monitors.md), [finds-that-never-ran](decisions/finds-that-never-ran.md) |
 | `services-late-callback` | [housekeeping-made-suspects](bugs/order/housekeeping-made-suspects.md) |
